@@ -300,6 +300,16 @@ def test_all_switches_get_their_files_or_none_does(site: Site) -> None:
         site.run("--all", "--out", out, "--running", out)
 
 
+def test_one_command_prints_a_mixed_fleet(site: Site) -> None:
+    arista, out = {"os": "eos", "interfaces": ["Ethernet1", "Ethernet2", "Ethernet3"]}, site.folder / "out"
+    site.run("--all", "--out", out, "--os", "sonic-tofino", **arista)
+    assert [name for name in sorted(os.listdir(out)) if "spine" in name] == ["spine.cfg", "spine.undo.cfg"]
+    assert (out / "spine.cfg").read_text() == site.run("spine", "--os", "eos", **arista | {"os": None}).stdout
+    assert (out / "a%2Ftor.json").read_text() == site.run("a/tor", "--os", "sonic-tofino").stdout
+    with pytest.raises(BadInput, match="is for SONiC"):
+        site.run("spine", "--decap", **arista)
+
+
 def test_a_file_that_is_written_again_keeps_its_mode_and_a_link_stays_one(site: Site) -> None:
     (out := site.folder / "out").mkdir()
     (out / "spine.undo.sh").touch(0o700)

@@ -33,6 +33,11 @@ def test_ports_get_the_names_that_their_system_has_the_added_probers_too(tmp_pat
     assert names["spine-b"] == ["Ethernet1", "Ethernet2", "Ethernet3"]
 
 
+def test_a_kind_gives_the_system_only_where_it_leaves_no_doubt(tmp_path: Path) -> None:
+    switches = import_containerlab(changed(tmp_path, {"spine-b": {"kind": "arista_ceos"}}), [])[0].switches
+    assert {switch.name: switch.os for switch in switches if switch.os} == {"spine-b": "eos"}
+
+
 def test_the_prober_goes_above_the_racks_and_not_on_a_way_out() -> None:
     described, notes = import_containerlab(LABS / "exit-switch.clab.yml", [])
     assert tops(described) == ["spine-a", "spine-b"]

@@ -13,6 +13,7 @@ import pytest
 
 from hopsight.base.inputs import BadInput, read_model
 from hopsight.topology.inventory import PROBER_TAG, Selection
+from hopsight.topology.load import build_fabric
 from hopsight.topology.netbox import by_tenant, import_netbox
 from hopsight.topology.replace import replace_topology
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
@@ -285,3 +286,23 @@ def test_a_host_gets_its_own_address_and_not_one_that_may_move(netbox: NetBox, i
     [host] = (row for row in netbox.tables["devices"] if row["id"] == own["assigned_object"]["device"]["id"])
     host["primary_ip4"] = None if is_vip else {"id": 9000, "address": own["address"]}
     assert import_netbox(netbox.url, "", SELECTION)[0].hosts == TOPOLOGY.hosts
+
+
+@pytest.mark.parametrize(
+    ("platform", "system"), [("arista-eos", "eos"), ("sonic-spectrum-3", "sonic-spectrum"), ("sonic", None)]
+)
+def test_a_platform_gives_the_switch_its_system(netbox: NetBox, platform: str, system: str | None) -> None:
+    for device in netbox.tables["devices"]:
+        device["platform"] = {"slug": platform}
+    assert {switch.os for switch in netbox.imported().switches} == {system}
+
+
+def test_an_underlay_is_imported_without_its_servers(netbox: NetBox) -> None:
+    described = import_netbox(netbox.url, "", Selection(["site"], ["switch"], "Loopback0", Mirror(), has_hosts=False))[
+        0
+    ]
+    ports = {switch.name: sorted(switch.ports) for switch in described.switches}
+    assert not described.hosts and len(build_fabric(described)) == len(TOPOLOGY.switches)
+    assert ports == {
+        it.name: sorted(peer for peer in it.ports if peer not in TOPOLOGY.hosts) for it in TOPOLOGY.switches
+    }

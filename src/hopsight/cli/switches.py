@@ -4,7 +4,6 @@ import sys
 from collections import defaultdict
 from contextlib import ExitStack
 from dataclasses import dataclass, replace
-from enum import StrEnum
 from functools import cached_property
 from ipaddress import ip_address
 from pathlib import Path
@@ -17,6 +16,7 @@ from hopsight.base.config import Probing
 from hopsight.base.drafts import draft_of
 from hopsight.base.inputs import BadInput, blaming
 from hopsight.cli.gear import PANEL, ConfigFile, TopologyPath, probing_and_topology
+from hopsight.topology.systems import System
 
 if TYPE_CHECKING:
     from hopsight.topology.schema import Switch, TopologyFile
@@ -27,23 +27,12 @@ app = typer.Typer()
 TRAFFIC_CLASSES = [str(number) for number in range(8)]
 
 
-class System(StrEnum):
-    sonic = "sonic"
-    sonic_spectrum = "sonic-spectrum"
-    sonic_tofino = "sonic-tofino"
-    eos = "eos"
-
-    @property
-    def suffix(self) -> str:
-        return ".cfg" if self == System.eos else ".json"
-
-
 @dataclass(frozen=True)
 class _Printer:
     described: "TopologyFile"
     probing: Probing
     analyzers: str
-    system: System
+    usual_system: System
     classes: dict[int, int]
     qos_map: str
     running: Path | None
@@ -67,14 +56,18 @@ class _Printer:
     def _switches_called(self, hostname: str) -> list[str]:
         return next(filter(None, map(self._by_hostname.get, _forms_of(hostname))), [])
 
+    def system_of(self, switch: "Switch") -> System:
+        return switch.os or self.usual_system
+
     def printout(self, switch: "Switch") -> "Printout":
         from hopsight.topology import eos, sonic
         from hopsight.topology.obstacles import UNCHECKED, obstacles
         from hopsight.topology.switch_setup import bound_ports, queue_warnings, setup_of
 
-        file, warnings, is_eos = self.running, list[str](), self.system == System.eos
+        file, warnings, system = self.running, list[str](), self.system_of(switch)
+        is_eos = system == "eos"
         if file and file.is_dir():
-            file /= _file_name(switch.name) + self.system.suffix
+            file /= _file_name(switch.name) + _suffix(system)
         config = eos.RunningConfig.read(file) if file and is_eos else None
         database = sonic.ConfigDb.read(file) if file and not is_eos else None
         running = config.running if config else database.running(self.qos_map) if database else None
@@ -85,8 +78,8 @@ class _Printer:
         ports = bound_ports(switch, eos.DIALECT if is_eos else sonic.DIALECT, running, warnings)
         own = self.described.model_copy(update={"probers": self._probers_through[switch.name]})
         setup = setup_of(switch, ports, own, self.analyzers, self.probing.marks, self.classes)
-        chips = {System.sonic_spectrum: sonic.SPECTRUM_CHIP, System.sonic_tofino: sonic.TOFINO_CHIP}
-        chip = chips.get(self.system, sonic.ANY_CHIP)
+        chips = {"sonic-spectrum": sonic.SPECTRUM_CHIP, "sonic-tofino": sonic.TOFINO_CHIP}
+        chip = chips.get(system, sonic.ANY_CHIP)
         found = eos.printout(setup, file) if is_eos else sonic.Sonic(setup, chip, self.qos_map, database).printout()
         if found.needs_undo and not self.only_undo:
             raise BadInput(f"{found.needs_undo}. Run what --undo prints, and save its configuration again")
@@ -105,7 +98,9 @@ def mirror_config(
     names: Annotated[list[str] | None, typer.Argument(metavar="[SWITCH]...", help="Several need --out.")] = None,
     every: Annotated[bool, typer.Option("--all", help="Every switch that has a mirror. It needs --out.")] = False,
     out: Annotated[Path | None, typer.Option(help="A folder for each switch's files, with their undo.")] = None,
-    system: Annotated[System, typer.Option("--os", help="sonic-spectrum is for NVIDIA's chips.")] = System.sonic,
+    system: Annotated[
+        System, typer.Option("--os", help="For switches that have no `os`. sonic-spectrum is for NVIDIA's chips.")
+    ] = "sonic",
     running: Annotated[
         Path | None,
         typer.Option(help="Its present configuration, to fit in with; or a folder of SWITCH.json, or of SWITCH.cfg."),
@@ -126,8 +121,6 @@ def mirror_config(
     probing, path = probing_and_topology(config_file, topology)
     if path is None:
         raise BadInput("give a topology file, or --config")
-    if decap and system == System.eos:
-        raise BadInput("--decap: is for SONiC; the commands for EOS include decapsulation")
     if decap + undo + bool(out) > 1:
         raise BadInput("give one of --decap, --undo and --out; the folder gets every file")
     if bool(names) == every:
@@ -141,10 +134,14 @@ def mirror_config(
         raise BadInput("--out: holds the running configurations, which would be overwritten")
     described, classes = check_files(path, None)[1], _traffic_classes(probing, traffic_class or [])
     printer = _Printer(described, probing, str(to), system, classes, qos_map, running, undo)
-    printouts = _print_each(printer, _chosen(described, path, names or []))
+    chosen = _chosen(described, path, names or [])
+    systems = {switch.name: printer.system_of(switch) for switch in chosen}
+    if decap and "eos" in systems.values():
+        raise BadInput("--decap: is for SONiC; the commands for EOS include decapsulation")
+    printouts = _print_each(printer, chosen)
     _warn(printouts)
     if out:
-        _write(out, system, printouts)
+        _write(out, systems, printouts)
         return
     (only,) = printouts.values()
     if only.decapsulation and not (decap or undo):
@@ -196,14 +193,18 @@ def _warn(printouts: dict[str, "Printout"]) -> None:
         print(f"{some(names)}: {warning}", file=sys.stderr)
 
 
-def _write(folder: Path, system: System, printouts: dict[str, "Printout"]) -> None:
+def _suffix(system: System) -> str:
+    return ".cfg" if system == "eos" else ".json"
+
+
+def _write(folder: Path, systems: dict[str, System], printouts: dict[str, "Printout"]) -> None:
     """No file takes its place until all have been written, so a disk that fills leaves the folder as it was."""
-    undo = ".undo.cfg" if system == System.eos else ".undo.sh"
     with blaming(str(folder)):
         folder.mkdir(parents=True, exist_ok=True)
         with ExitStack() as drafts:
             for name, printout in printouts.items():
-                files = {system.suffix: printout.config, ".decap.json": printout.decapsulation, undo: printout.undo}
+                own, undo = _suffix(systems[name]), ".undo.cfg" if systems[name] == "eos" else ".undo.sh"
+                files = {own: printout.config, ".decap.json": printout.decapsulation, undo: printout.undo}
                 for suffix, text in files.items():
                     if text:
                         file = folder / (_file_name(name) + suffix)

@@ -16,6 +16,7 @@ from hopsight.topology import containerlab_kinds as kinds
 from hopsight.topology.dual_stack import DualStack, families_in, one_address
 from hopsight.topology.load import build_fabric
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
+from hopsight.topology.systems import system_of
 
 FIRST_PROBER, FIRST_SWITCH, FIRST_NIC = map(IPv4Address, ("10.0.0.1", "10.1.0.1", "10.2.0.1"))
 UNIQUE_LOCAL = IPv6Address("fd00::")
@@ -183,7 +184,7 @@ def _made_up(address: IPv4Address, families: set[int]) -> str:
 def _switch(name: str, kind: str, address: IPv4Address, families: set[int], ports: list[tuple[str, str]]) -> Switch:
     """SONiC and EOS have their own names for a container's interfaces, and mostly do not number their copies."""
     own_name = kinds.PORT_NAMES.get(kind)
-    return Switch(
+    switch = Switch(
         name=name,
         address=_made_up(address, families),
         mac=(b"\x02\x00" + address.packed).hex(":"),
@@ -191,6 +192,7 @@ def _switch(name: str, kind: str, address: IPv4Address, families: set[int], port
         ports=[peer for peer, _ in ports],
         interfaces=[own_name(interface) if own_name else interface for _, interface in ports],
     )
+    return switch.model_copy(update={"os": system}) if (system := system_of(kind)) else switch
 
 
 def _ports(wiring: _Wiring, told: set[str], notes: list[str]) -> Ports:

@@ -9,6 +9,7 @@ from hopsight.base.inputs import BadInput
 from hopsight.topology.dual_stack import family_of, in_family, one_address
 from hopsight.topology.rules import levels_of
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
+from hopsight.topology.systems import system_of
 from hopsight.topology.watchable import some
 
 PROBER_TAG, EXCLUDE_TAG, NO_MIRROR_TAG = "hopsight-prober", "hopsight-exclude", "hopsight-no-mirror"
@@ -251,7 +252,8 @@ class Inventory:
             ports=[self._name(far) for _, far in cables],
             interfaces=[near["name"] for near, _ in cables],
         )
-        return switch.model_copy(update={"bundles": dict(bundles)}) if bundles else switch
+        optional = {"bundles": dict(bundles), "os": system_of((device.get("platform") or {}).get("slug", ""))}
+        return switch.model_copy(update={field: value for field, value in optional.items() if value})
 
     def _own_address(self, device: Row) -> str:
         """A management port's will not do: no probe gets there, and no copy comes from there."""

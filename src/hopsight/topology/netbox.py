@@ -69,7 +69,7 @@ def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyF
     with _asking(url, token) as api:
         devices = _rows(
             api.dcim.devices,
-            "id,name,role,location,primary_ip4,primary_ip6,tags",
+            "id,name,role,platform,location,primary_ip4,primary_ip6,tags",
             site=selection.sites,
             status="active",
         )

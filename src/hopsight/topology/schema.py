@@ -7,6 +7,7 @@ from pydantic import BeforeValidator, Field
 
 from hopsight.base.inputs import Named, Strict
 from hopsight.topology.dual_stack import Address, NicAddresses
+from hopsight.topology.systems import System
 
 
 def _with_colons(mac: object) -> object:
@@ -40,6 +41,7 @@ class Switch(Named):
     mac: Mac = Field(description="of its routed ports")
     tier: str = Field("", description="a label for people; the wiring decides the real level")
     pod: str = ""
+    os: System | None = Field(None, description="for `hopsight mirror-config`")
     mirror: Mirror | None = Field(description="null if it has no mirror session")
     ports: list[str] = Field(description="the switch, host or prober on each port; a host once for each NIC")
     chips: list[int] = Field([], description="the line chip of each port, if there are several")
