@@ -36,6 +36,7 @@ from hopsight.localizer.tuning import (
     LIMIT_GROWTH,
     LIMIT_S,
     LIMIT_SHARE,
+    LOUD,
     RECENT_S,
     SILENT_S,
     STRAY_SHAPE,
@@ -44,12 +45,14 @@ from hopsight.localizer.tuning import (
     WIDE_MARGIN,
 )
 from hopsight.plan.site import Site
+from hopsight.prober.tuning import REPEAT_RUN
 from hopsight.topology.graph import BOUNCE, UP
 
 # What is policed: the loopbacks through a switch, its copies, and the replies of a ToR's hosts.
 LOOPBACKS, COPIES, REPLIES = range(3)
 TAILS, OTHERS = range(2)  # runs that lost their ends, and those that lost other probes
 LEAST_TAILS = 1.5  # chosen: with more between two reviews, a known policer is being overrun
+LEAST_ALIKE = 2  # chosen: policed mirrors of one level, from which the others are expected to be so too
 MOST_ECHO = 0.5  # chosen: what one cut run counts against a policer at the hop before
 
 
@@ -76,7 +79,9 @@ class Policers:
         self.limit_any_mirror = False  # or did once
         self._takes_whole = np.zeros((3, site.nodes), bool)  # as noted, until that has set a limit
         self._tails_before, self._looped_before = np.zeros((3, site.nodes)), np.zeros(site.nodes)  # at the last review
-        self.overrun_at = -math.inf  # when the mirror of a switch that seems to lose much last was
+        self.copy_limits = self.limits[COPIES].copy()  # to keep under: also those that are only expected
+        self._most_copies = np.zeros(site.nodes)  # a second, fading; from any mirror
+        self.overrun_at = -math.inf  # when the repeats of a switch's losses last helped to overrun its mirror
 
     def take_over(self, old: "Policers", nodes: np.ndarray) -> None:
         """Probes that keep under a limit do not show it. `nodes` has the number here of each of that one's, if any."""
@@ -107,14 +112,15 @@ class Policers:
         self._tails_before[LOOPBACKS, switch] = self._lost[LOOPBACKS, switch, TAILS]
         self._takes_whole[LOOPBACKS, switch] = True
 
-    def note_overrun(self, switch: int, now: float) -> None:
-        """For a suspect. Its mirror can be so overrun, as by the repeats of what it loses, that no run shows a tail.
-        If it passes many copies and misses more, it is taken to be policed."""
+    def note_overrun(self, switch: int, loss: float, now: float) -> None:
+        """For a suspect that seems to lose that share. Its mirror can be so overrun, as by the repeats of what it
+        loses, that no run shows a tail. If it passes many copies and misses more, it is taken to be policed."""
         if self._mirrors.shares[switch, :, ANY_COPY].min() < 1 / 2:
             return
         if (passing := self._passing(np.array([switch]), now)[COPIES, 0]) <= LEAST_LIMITS[COPIES]:
             return
-        self.overrun_at = now
+        if loss > LOUD and loss * self._baselines.rates[switch].sum() * REPEAT_RUN > TINY_SHARE * passing:
+            self.overrun_at = now
         if np.isinf(self.limits[COPIES, switch]):
             self.limits[COPIES, switch], self._most[COPIES, switch] = LIMIT_SHARE * passing, passing
             self._growth[COPIES, switch], self.policed_at[COPIES, switch] = LIMIT_GROWTH[0], now
@@ -169,9 +175,24 @@ class Policers:
             self._most[COPIES, full] = self._passing(full, now)[COPIES]
             passing = np.maximum(self._most[COPIES, full], self._least[COPIES, full])
             self.limits[COPIES, full] = np.minimum(self.limits[COPIES, full], passing)
+        self._expect_limits(seconds)
         lost *= math.exp(-seconds / SILENT_S)
         tallies[:, LOOPED] *= math.exp(-seconds / RECENT_S)
         self._tails_before[:], self._looped_before[:] = lost[..., TAILS], tallies[:, LOOPED]
+
+    def _expect_limits(self, seconds: float) -> None:
+        """To learn a mirror's limit takes an overrun, which spoils the first second of its trial. But the switches of a
+        level are mostly set up alike. So each is expected to have their usual limit, unless more have passed far more."""
+        known, levels = self.limits[COPIES], self._site.graph.level
+        self.copy_limits[:] = known
+        self._most_copies *= math.exp(-seconds / LIMIT_S)
+        copied = self._most_copies[: len(self._site.fabric)]
+        np.maximum(copied, sum(self._copies.values()) / HEALTH_S, out=copied)
+        for level in np.flatnonzero(np.bincount(levels[np.isfinite(known)]) >= LEAST_ALIKE).tolist():
+            limits, is_open = known[(levels == level) & np.isfinite(known)], (levels == level) & np.isinf(known)
+            is_beyond = is_open & (self._most_copies > 2 * (usual := float(np.median(limits))))
+            if is_beyond.sum() < len(limits):
+                self.copy_limits[is_open & ~is_beyond] = usual
 
     def _bound_loopbacks(self, overrun: np.ndarray, seconds: float, now: float) -> None:
         """Those switches pass no more than the marked loopbacks that they just did, and all of the baseline's."""

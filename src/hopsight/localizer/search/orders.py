@@ -18,7 +18,7 @@ from hopsight.localizer.budget import between
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
-from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
+from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.search.faulty_links import FaultyLinks
 from hopsight.localizer.search.room import LEAST_LOOPED, NO_MIRROR, Room
@@ -88,7 +88,7 @@ class Dispatcher:
             urgent.get(node, by_stage[trial.stage]).extend(streams.of_trial(trial, now))
         needs_copies = any(self._needs_neighbours_copies(self._trials[node], now) for node in urgent)
         suspects = [node for node in urgent if self._needs_its_mirror(self._trials[node], now)]
-        self.needing_copies = [node for node in suspects if math.isfinite(self._evidence.policers.limits[COPIES, node])]
+        self.needing_copies = [node for node in suspects if math.isfinite(self._evidence.policers.copy_limits[node])]
         self._room.reset(suspects, self.tried_elsewhere)
         self._rows, self._left = list[tuple](), site.rates.marked
         sighted = [stream for node in urgent for stream in streams.of_sighting(self._trials[node])]
@@ -171,7 +171,7 @@ class Dispatcher:
         if trial.lead is None or not trial.is_promising or now - trial.promising_since > 2 * ACTIVE_S:
             return False
         peers = self._site.graph.peer[ports_of(self._site.graph, trial.node)]
-        is_policed = np.isfinite(self._evidence.policers.limits[COPIES, peers[peers < self._site.nodes]]).any()
+        is_policed = np.isfinite(self._evidence.policers.copy_limits[peers[peers < self._site.nodes]]).any()
         return bool(is_policed and trial.lead["mode"] == EATEN)
 
     def _give_reserve(

@@ -40,7 +40,7 @@ class Room:
         cost little. It also matters at other cells' suspects, of whose room this one takes only a part."""
         graph, self._left = self._graph, self._evidence.policers.limits.copy()
         self._left[LOOPBACKS] -= self._evidence.baselines.looped
-        self._left[COPIES] *= LIMIT_SHARE / self._copies
+        self._left[COPIES] = LIMIT_SHARE * self._evidence.policers.copy_limits / self._copies
         self._is_suspect = np.zeros(len(graph.level), bool)
         self._is_suspect[[*suspects, *tried_elsewhere]] = True
         self._tried_elsewhere = list(tried_elsewhere)

@@ -16,7 +16,7 @@ from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.members import has_bundle, is_on_bundle, way_over_link
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_WAY, PROBES, RUNS, WAY
-from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
+from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.elsewhere import ports_of_part
 from hopsight.localizer.inference.full_size import FULL_SIZE, takes_only_full_size
 from hopsight.localizer.inference.last_uplink import only_looped_uplink
@@ -218,7 +218,7 @@ class Streams:
         return [self.aimed(node, each, rate / 2, run) for node, each in aims]
 
     def _is_policed(self, node: int) -> bool:
-        return bool(self._evidence.policers.limits[COPIES, node] < 2 * FULL_RATE)
+        return bool(self._evidence.policers.copy_limits[node] < 2 * FULL_RATE)
 
     def _may_be_at_top(self, trial: Trial) -> bool:
         """Loss on one way through a switch may be at its ports towards the probers. Loopbacks that turn there show
