@@ -14,6 +14,7 @@ from hopsight.localizer.inference.beside import is_placed_at, keeps_to_one_neigh
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, weigh_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.last_uplink import is_last_way_down
+from hopsight.localizer.inference.look_alikes import may_be_hosts
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
@@ -56,8 +57,11 @@ def is_past_burst(weighing: Weighing, now: float) -> bool:
 
 
 def aim_at(weighing: Weighing) -> Aim:
-    """At probes like the last that it surely lost, and small ones if it has lost some."""
-    fault, number = weighing.fault, np.flatnonzero(weighing.shares >= weighing.shares.max() / 2)[-1]
+    """At probes like the last that it surely lost, and small ones if it has lost some. One that a host may have lost
+    proves nothing, so any other comes first."""
+    fault, is_own = weighing.fault, weighing.shares >= weighing.shares.max() / 2
+    is_telling = is_own & ~may_be_hosts(weighing)
+    number = np.flatnonzero(is_telling if is_telling.any() else is_own)[-1]
     row, at = weighing.rows[number], weighing.hops[number]
     hop, stage = row["path"][at], int(fault["slot"]) & 1
     way, cell = int(hop["way"]), int(hop["cell"])

@@ -18,7 +18,7 @@ from hopsight.localizer.budget import between
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
-from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
+from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.search.faulty_links import FaultyLinks
 from hopsight.localizer.search.room import LEAST_LOOPED, NO_MIRROR, Room
@@ -52,7 +52,7 @@ from hopsight.localizer.tuning import (
     WIDE_MARGIN,
 )
 from hopsight.plan.rounds import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, join, pick, segment
-from hopsight.prober.tuning import BOOST_DROPS
+from hopsight.prober.tuning import BOOST_DROPS, BOOST_RATE
 from hopsight.topology.graph import DOWN, NONE, ports_of
 from hopsight.topology.routes import DETOUR_VISITS, ROUTED_HOME
 
@@ -266,7 +266,9 @@ class Dispatcher:
         for loss, is_marked in self._screen.leads:
             probes = int((BOOST_DROPS if site.rates.is_busy and not is_marked else LEAST_EVENTS) / site.promise.loss)
             path = loss["path"][: loss["hops"]]
-            if np.isinf(self._evidence.policers.limits[: 1 + is_marked, path]).all():
+            limits = self._evidence.policers.limits[:, path]
+            has_room = limits[COPIES].min() > BOOST_RATE / 2 and not np.isin(path, self.needing_copies).any()
+            if np.isinf(limits[LOOPBACKS]).all() and (has_room or not is_marked):
                 lowest, shape = int(level[path].max()), {name: loss[name] for name in ("traffic", "large", "key")}
                 shape |= {"marked": is_marked, "run": 1 + is_marked, "visits": (len(path) + 1) // 2 - lowest}
                 shape["routed_home"] = loss["nic"] == ROUTED_HOME

@@ -147,7 +147,7 @@ class Streams:
             streams += self.through(trial.node, at, share * (of_size * rate), run)
         run = SHORT_RUN if is_whole else RUN
         if self._may_be_at_top(trial):
-            streams += self.through(trial.node, Aim(BOUNCE, aim.cell | PINNED), rate, run)
+            streams += self.through(trial.node, Aim(BOUNCE, aim.cell | PINNED | LARGE), rate, run)
         if trial.stage is not Stage.quiet or not trial.is_promising:  # other probes show whether it spares them
             cell = self._random.randrange(self._site.classes) * SORTS + (not is_large)
             if trial.is_promising and lead is not None and lead["traffic"] == cell // SORTS:
@@ -222,13 +222,17 @@ class Streams:
 
     def _may_be_at_top(self, trial: Trial) -> bool:
         """Loss on one way through a switch may be at its ports towards the probers. Loopbacks that turn there show
-        that with a third of the copies, and are sent until they would have."""
-        if trial.lead is None or not trial.is_promising or not self._is_policed(trial.node):
+        that with a third of the copies, and are sent until they would have. Without egress copies, nothing else can
+        show that a ToR loses what is bound for its hosts."""
+        node, lead, way = trial.node, trial.lead if trial.is_promising else None, trial.aim.way
+        is_unseen = self._is_tor(node) and way == DOWN and self._site.fabric.egress[node] == EGRESS_NONE
+        is_wanted = (is_unseen and trial.is_strong) if lead is None else is_unseen or self._is_policed(node)
+        if not is_wanted or way not in (DOWN, UP) or not self._can_loop(node):
             return False
-        turned = self._evidence.places.own(trial.node)[WAY + BOUNCE, trial.aim.cell | PINNED | LARGE, PROBES]
-        if turned * trial.lead["rate"] > CLEAR_ODDS:
-            return False
-        return trial.lead["slot"] == BY_WAY and trial.aim.way in (DOWN, UP) and self._can_loop(trial.node)
+        turned = self._evidence.places.own(node)[WAY + BOUNCE, trial.aim.cell | PINNED | LARGE, PROBES]
+        if lead is None:
+            return bool(turned * SOUGHT[LOUDER] < CLEAR_ODDS)
+        return bool(turned * lead["rate"] <= CLEAR_ODDS and lead["slot"] == BY_WAY)
 
     def _most_rate(self, trial: Trial, now: float) -> float:
         budget = self._trials.budget
