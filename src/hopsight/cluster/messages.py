@@ -246,6 +246,9 @@ class Boosted(NamedTuple):
     crossings: np.ndarray  # COUNT, keyed by node, way and cell
 
 
+FOR_NEW_PAGE = 1  # as an ordered stream's key: it is the last to be cut when the cells together order too many
+
+
 class Orders(NamedTuple):
     """Localizer to probers. They hold until the next, or until they grow old."""
 

@@ -5,12 +5,13 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from hopsight.cluster.messages import Orders
+from hopsight.cluster.messages import FOR_NEW_PAGE, Orders
 from hopsight.plan.rounds import BOOST, SEGMENT, Avoided, Plan, join, pick
 from hopsight.plan.site import Site
 from hopsight.prober.reach import Reach
 
 ORDERS_LIFE_S = 1.5
+NEW_PAGES_SHARE = 0.75  # chosen: of a cell's share; the rest keeps its open alerts and its links' tests going
 NO_SEGMENTS = np.zeros(0, SEGMENT)
 
 
@@ -77,10 +78,15 @@ class OrderBook:
         )
 
     def _cut_to(self, most: float, orders: Orders) -> np.ndarray:
+        """What a new page needs may already be as little as a policed mirror allows, so the rest is cut first."""
         if orders.total <= most:
             return orders.streams
         streams = orders.streams.copy()
-        shares = np.where(streams["purpose"] == BOOST, 1, most / orders.total)  # top-ups have a budget of their own
+        is_first = streams["key"] == FOR_NEW_PAGE
+        wanted = min(float(streams["runs"] @ (1.0 * streams["run"] * is_first)), orders.total)
+        given = max(min(wanted, NEW_PAGES_SHARE * most), wanted * most / orders.total)
+        shares = np.where(is_first, given / max(wanted, 1), (most - given) / max(orders.total - wanted, 1))
+        shares[streams["purpose"] == BOOST] = 1  # top-ups have a budget of their own
         streams["runs"] = streams["runs"] * shares + self._random.random(len(streams))
         return streams
 

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from hopsight.cluster import messages
-from hopsight.cluster.messages import LARGE, SORTS, WHOLE_RUN
+from hopsight.cluster.messages import FOR_NEW_PAGE, LARGE, SORTS, WHOLE_RUN
 from hopsight.cluster.shadows import SHADOW_KEYS
 from hopsight.localizer.budget import between
 from hopsight.localizer.evidence.evidence import Evidence
@@ -96,7 +96,7 @@ class Dispatcher:
             self._rows.append(self._segment(stream, rate := min(rate, self._left / SEARCH_STEP)))
             self._left -= rate
         overdue, link_tests = streams.of_overdue(now), streams.of_links() + streams.of_side_links(now)
-        self._give_reserve(urgent, by_stage[Stage.followed], link_tests, fade)
+        first_rows = self._give_reserve(urgent, by_stage[Stage.followed], link_tests, fade)
         self._give(overdue, 1 - STEADY_SHARE, self._left / SEARCH_STEP)
         self._give(link_tests, STEADY_SHARE, self._left / SEARCH_STEP)
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / SEARCH_STEP)
@@ -121,6 +121,7 @@ class Dispatcher:
         beside = self._faulty_links.streams(self.avoided.switches + self.avoided.spared, now)
         self._give(beside, STEADY_SHARE, self._left / SEARCH_STEP)
         rows, limits = np.array(self._rows, SEGMENT), self._evidence.policers.limits
+        rows["key"][:first_rows] = FOR_NEW_PAGE
         rows = pick(rows, np.argsort(rows["marked"] == 0, kind="stable"))  # as in any plan
         caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start).clip(1)
         racks = np.flatnonzero(np.isfinite(caps))
@@ -176,19 +177,21 @@ class Dispatcher:
 
     def _give_reserve(
         self, urgent: dict[int, list[Stream]], followed: list[Stream], link_tests: list[Stream], fade: float
-    ) -> None:
+    ) -> int:
         """The more crowded the fleet, the more of what new pages and open alerts need is set aside for them. Those
-        lists are left with the rest, which they share with all other needs."""
+        lists are left with the rest, which they share with all other needs. Returns how many rows are for new pages."""
         site, share, new_pages = self._site, self._trials.budget.crowding, {}
         for node in [node for node in urgent if self._trials[node].may_page]:
             new_pages[node], urgent[node] = _scaled(urgent[node], share), _scaled(urgent[node], 1 - share)
             if not urgent[node]:
                 del urgent[node]
         self._give_to_new_pages({node: streams for node, streams in new_pages.items() if streams}, link_tests, fade)
+        first_rows = len(self._rows)
         self._give(_scaled(followed, share), STEADY_SHARE, site.rates.marked / 2)  # or alerts would resolve late
         followed[:], half = _scaled(followed, 1 - share), site.rates.marked / 2
         # The rest of a cell's share is for whichever cells are likely to page.
         self._left = between(self._left, half / 2 if site.scope.folding else max(self._left, half), share)
+        return first_rows
 
     def _give_to_new_pages(self, wanted: dict[int, list[Stream]], link_tests: list[Stream], fade: float) -> None:
         """One cause can make suspects of a whole pod. Those that have lost marked probes share what two would get, and
