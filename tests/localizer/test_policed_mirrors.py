@@ -1,12 +1,15 @@
 """A mirror's policer leaves a trial few copies, and none may be wasted."""
 
 import numpy as np
+import pytest
 
-from hopsight.cluster.messages import DUE, HEALTH_S, MISSED
+from hopsight.cluster.messages import DUE, HEALTH_S, MISSED, PINNED
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
+from hopsight.localizer.inference.candidates import best_weighing
+from hopsight.localizer.search.leads import aim_at
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.plan.rounds import RUN, SWITCHES
-from hopsight.topology.graph import DOWN
+from hopsight.topology.graph import BOUNCE, DOWN
 
 LEAF = "leaf-0-0"
 
@@ -55,3 +58,59 @@ def test_a_limit_on_loopbacks_is_near_what_passed_when_it_was_met(bench):
         policers.note_policing(node)
     passed = 2 * 12 * RUN / 0.125  # each comes by twice
     assert 0.7 * passed < policers.limits[LOOPBACKS, node] < passed
+
+
+def report_copies(bench, rates: dict[str, float]) -> None:
+    copies = np.array([rates.get(name, 100) * HEALTH_S for name in bench.site.fabric.names])
+    bench.evidence.policers.hear("analyzer-0", copies)
+    bench.evidence.policers.review(bench.now + 0.15)
+
+
+def ordered_at(bench, switch: str, aim: Aim) -> np.ndarray:
+    """The marked streams of a new trial of that switch."""
+    trial = Trial(bench.number[switch], Stage.suspect, aim, bench.now, is_strong=True)
+    bench.watch.trials.count_afresh(trial, bench.now)
+    streams = bench.watch.dispatcher.orders([], bench.now).streams
+    return streams[streams["marked"] > 0]
+
+
+@pytest.mark.parametrize(("unpoliced", "is_kept_under"), [((), True), (("tor-2-0", "tor-2-1"), False)])
+def test_a_mirror_is_expected_to_have_the_limit_of_its_level(new_bench, unpoliced, is_kept_under):
+    bench, policed = new_bench(searching=True), ("tor-0-0", "tor-1-0")
+    for switch in policed:
+        police(bench, switch, 8500)
+    report_copies(bench, dict.fromkeys(policed, 10_000) | dict.fromkeys(unpoliced, 50_000))
+    streams = ordered_at(bench, "tor-3-3", Aim(BOUNCE, PINNED))
+    assert (streams["runs"] @ streams["run"] < 10_000) == is_kept_under
+    assert np.isinf(bench.evidence.policers.limits[COPIES, bench.number["tor-3-3"]])
+
+
+@pytest.mark.parametrize(("loss", "are_few"), [(0.001, False), (0.02, False), (0.5, True)])
+def test_repeats_are_cut_only_if_they_help_to_overrun_a_mirror(bench, loss, are_few):
+    node = bench.number["tor-0-0"]
+    report_copies(bench, {"tor-0-0": 20_000})
+    bench.evidence.mirrors.shares[node], bench.evidence.baselines.rates[node, DOWN] = 0.6, 2000
+    bench.evidence.policers.note_overrun(node, loss, bench.now)
+    assert bench.watch.dispatcher.orders([], bench.now).few_repeats == are_few
+
+
+def test_without_egress_copies_a_tor_that_loses_probes_for_its_hosts_gets_loopbacks_too(new_bench):
+    streams = ordered_at(new_bench(searching=True, mirror_egress=False), "tor-0-0", Aim(DOWN, 0))
+    probes = streams["runs"] * streams["run"]
+    assert probes @ ((streams["kind"] == SWITCHES) & (streams["large"] > 0)) > 0.4 * probes.sum()
+
+
+def test_a_trial_aims_at_the_losses_that_no_host_can_have_had(new_bench):
+    bench = new_bench(mirror_egress=False)
+    bench.drop("tor-0-0", 0.002, behind="leaf-*")
+    bench.probe(bench.loopbacks("tor-0-0"), seconds=0.25)
+    bench.probe(bench.to_hosts("tor-0-0"), seconds=0.25)
+    weighing = best_weighing(bench.evidence.known, bench.number["tor-0-0"], bench.rows_near("tor-0-0"))
+    assert (weighing.rows["loss"]["nic"][-1] >= 0, aim_at(weighing).way) == (True, BOUNCE)
+
+
+def test_a_route_gets_its_marked_boost_past_a_mirror_that_can_copy_it(bench):
+    police(bench, LEAF, 17_000)
+    bench.lose_unmarked(bench.loopbacks(LEAF), 1)
+    bench.watch.screen.leads[:] = [(loss, True) for loss, _ in bench.watch.screen.leads]
+    assert bench.watch.dispatcher.boosts()["marked"].tolist() == [1]

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from hopsight.cluster.messages import Orders
+from hopsight.cluster.messages import FOR_NEW_PAGE, Orders
 from hopsight.plan.rounds import RACKS, SEGMENT, SWITCHES, Avoided, segment
 from hopsight.prober.orders import ORDERS_LIFE_S, OrderBook
 
@@ -58,3 +58,10 @@ def test_orders_are_taken_though_a_marked_boost_follows_an_unmarked_one(site, is
     boosts = np.array([segment(SWITCHES, 0, 100, marked=marked, visits=1) for marked in (False, True)], SEGMENT)
     assert book.take(0, orders_for(0, 100, boosts=boosts), 0.0, 0.0)
     assert len(book.joined().boosts) == 2
+
+
+def test_a_cell_that_orders_too_many_keeps_those_for_a_new_page(site):
+    book, allowance = OrderBook(site), site.rates.marked
+    streams = [segment(RACKS, 0, allowance / 2, key=FOR_NEW_PAGE), segment(RACKS, 1, 1.5 * allowance)]
+    book.take(0, Orders(np.array(streams, SEGMENT), total=2 * allowance), 0.0, 0.0)
+    assert book.joined().streams["runs"] / allowance == pytest.approx([0.5, 0.5], abs=1e-4)

@@ -17,6 +17,7 @@ CENSUS_SLACK = 1.01  # measured: for the slices that a busy prober skips
 FOLLOW_UP_S = 2.0  # chosen: set aside for getting from a first missing reply to a durable alert
 FOLLOW_UP_SUCCESS = 0.95  # chosen: the share of a fault's missing replies that lead there
 MARKED_PER_SWITCH, LEAST_MARKED = 32, 250_000  # measured: the fleet's follow-up, a second (journal/suspects-at-size.md)
+EGRESS_COST = 1.5  # measured: times the copies, with egress ones. Without, as many more probes cost no more to read
 FOLLOW_UP_SHARE = 0.2  # chosen: of a cap, what the baseline leaves free
 BUSY_BOOST_SHARE = 0.28  # measured: of a busy baseline; the boosts and top-ups that background loss takes, and a fifth
 SAVED_UNDER_BUDGET_S = 0.5  # chosen: of its steady rate, what follow-up may save up for the start of a fault
@@ -155,7 +156,7 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric, domain: Domai
     promised = classes * (needed * racks + large_zigzags.sum() + small_zigzags.sum() + short_zigzags.sum())
     promised += classes * large * all_home
     faster = classes * ((probing.headroom - 1) * needed * racks + (most_zigzags - small_zigzags).sum())
-    marked = max(LEAST_MARKED, MARKED_PER_SWITCH * switches)
+    marked = max(LEAST_MARKED, MARKED_PER_SWITCH * switches * (1 if fabric.egress.any() else EGRESS_COST))
 
     # A budget holds in every second, so it also needs room for what follow-up has saved.
     is_budgeted, steady = cap < probing.max_rate * probers, steady_share(probing)

@@ -53,6 +53,7 @@ LOOPBACKS, COPIES, REPLIES = range(3)
 TAILS, OTHERS = range(2)  # runs that lost their ends, and those that lost other probes
 LEAST_TAILS = 1.5  # chosen: with more between two reviews, a known policer is being overrun
 LEAST_ALIKE = 2  # chosen: policed mirrors of one level, from which the others are expected to be so too
+ALIKE_MARGIN = 1.5  # derived: a policer that saves a tenth of a second passes a fifth more in one report
 MOST_ECHO = 0.5  # chosen: what one cut run counts against a policer at the hop before
 
 
@@ -79,9 +80,14 @@ class Policers:
         self.limit_any_mirror = False  # or did once
         self._takes_whole = np.zeros((3, site.nodes), bool)  # as noted, until that has set a limit
         self._tails_before, self._looped_before = np.zeros((3, site.nodes)), np.zeros(site.nodes)  # at the last review
-        self.copy_limits = self.limits[COPIES].copy()  # to keep under: also those that are only expected
-        self._most_copies = np.zeros(site.nodes)  # a second, fading; from any mirror
+        self._expected = np.full(site.nodes, np.inf)  # of each mirror whose limit is not known
+        self._most_copies = np.zeros(len(site.fabric))  # a second, from any mirror, since its limit was forgotten
         self.overrun_at = -math.inf  # when the repeats of a switch's losses last helped to overrun its mirror
+
+    @property
+    def copy_limits(self) -> np.ndarray:
+        """For each node, the copies a second to keep under. Unlike `limits`, these explain no missing copy."""
+        return np.where(np.isfinite(self.limits[COPIES]), self.limits[COPIES], self._expected)
 
     def take_over(self, old: "Policers", nodes: np.ndarray) -> None:
         """Probes that keep under a limit do not show it. `nodes` has the number here of each of that one's, if any."""
@@ -150,7 +156,8 @@ class Policers:
             tallies[:, [what, FOR_LARGE + what]] = 0
         due, missed = (tallies[:, what] + tallies[:, FOR_LARGE + what] for what in (DUE, MISSED))
         tallies[:, [DUE, MISSED, FOR_LARGE + DUE, FOR_LARGE + MISSED]] = 0
-        self.limits[now - self.policed_at > LIMIT_S] = np.inf
+        is_forgotten = np.isfinite(self.limits) & (now - self.policed_at > LIMIT_S)
+        self.limits[is_forgotten], self._most_copies[is_forgotten[COPIES, : len(self._most_copies)]] = np.inf, 0
         lost[COPIES, now - self.met_at[COPIES] < 2 * RECENT_S, TAILS] = 0  # these were sent before its limit was known
         is_cutting = lost[..., TAILS] - self._tails_before > LEAST_TAILS
         is_policing = (lost[..., TAILS] > LEAST_EVENTS - 1 + 2 * lost[..., OTHERS]) & (now - self.policed_at > RECENT_S)
@@ -175,24 +182,22 @@ class Policers:
             self._most[COPIES, full] = self._passing(full, now)[COPIES]
             passing = np.maximum(self._most[COPIES, full], self._least[COPIES, full])
             self.limits[COPIES, full] = np.minimum(self.limits[COPIES, full], passing)
-        self._expect_limits(seconds)
+        self._expect_limits()
         lost *= math.exp(-seconds / SILENT_S)
         tallies[:, LOOPED] *= math.exp(-seconds / RECENT_S)
         self._tails_before[:], self._looped_before[:] = lost[..., TAILS], tallies[:, LOOPED]
 
-    def _expect_limits(self, seconds: float) -> None:
-        """To learn a mirror's limit takes an overrun, which spoils the first second of its trial. But the switches of a
-        level are mostly set up alike. So each is expected to have their usual limit, unless more have passed far more."""
-        known, levels = self.limits[COPIES], self._site.graph.level
-        self.copy_limits[:] = known
-        self._most_copies *= math.exp(-seconds / LIMIT_S)
-        copied = self._most_copies[: len(self._site.fabric)]
-        np.maximum(copied, sum(self._copies.values()) / HEALTH_S, out=copied)
-        for level in np.flatnonzero(np.bincount(levels[np.isfinite(known)]) >= LEAST_ALIKE).tolist():
-            limits, is_open = known[(levels == level) & np.isfinite(known)], (levels == level) & np.isinf(known)
-            is_beyond = is_open & (self._most_copies > 2 * (usual := float(np.median(limits))))
-            if is_beyond.sum() < len(limits):
-                self.copy_limits[is_open & ~is_beyond] = usual
+    def _expect_limits(self) -> None:
+        """It takes an overrun to learn a mirror's limit, and that spoils its trial's count. But the switches of a level
+        are mostly set up alike. So each is expected to pass what the policed ones do, unless as many passed far more."""
+        most, levels, is_known = self._most_copies, self._site.fabric.level, np.isfinite(self.limits[COPIES])
+        np.maximum(most, sum(self._copies.values()) / HEALTH_S, out=most)
+        self._expected[:], is_known = np.inf, is_known[: len(most)]
+        for level in np.flatnonzero(np.bincount(levels[is_known]) >= LEAST_ALIKE).tolist():
+            passed, is_open = most[(levels == level) & is_known], (levels == level) & ~is_known
+            is_beyond = is_open & (most > ALIKE_MARGIN * (usual := max(np.median(passed), LEAST_LIMITS[COPIES])))
+            if is_beyond.sum() < len(passed):
+                self._expected[np.flatnonzero(is_open & ~is_beyond)] = usual
 
     def _bound_loopbacks(self, overrun: np.ndarray, seconds: float, now: float) -> None:
         """Those switches pass no more than the marked loopbacks that they just did, and all of the baseline's."""

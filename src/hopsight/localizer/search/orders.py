@@ -88,7 +88,8 @@ class Dispatcher:
             urgent.get(node, by_stage[trial.stage]).extend(streams.of_trial(trial, now))
         needs_copies = any(self._needs_neighbours_copies(self._trials[node], now) for node in urgent)
         suspects = [node for node in urgent if self._needs_its_mirror(self._trials[node], now)]
-        self.needing_copies = [node for node in suspects if math.isfinite(self._evidence.policers.copy_limits[node])]
+        is_policed = np.isfinite(self._evidence.policers.copy_limits)
+        self.needing_copies = [node for node in suspects if is_policed[node]]
         self._room.reset(suspects, self.tried_elsewhere)
         self._rows, self._left = list[tuple](), site.rates.marked
         sighted = [stream for node in urgent for stream in streams.of_sighting(self._trials[node])]

@@ -132,7 +132,7 @@ class Streams:
         is_whole &= lead is not None and (lead["pattern"] == OUTAGE or not aim.cell & PINNED)
         short = 1 if is_whole else FOCUS if trial.stage is Stage.lingering else 0 if trial.is_promising else 1 - FOCUS
         if is_whole and self._may_be_deep_queue(trial):
-            short = (1 - FOCUS) / 2
+            short = 1 / 2 if self._is_policed(trial.node) else (1 - FOCUS) / 2  # as many short ones either way
         if lead is not None and lead["events"] > ENOUGH / 2 and trial.wait is Wait.rival and link is None:
             aim = Aim(aim.way, aim.cell, NONE, aim.side)  # more by that port would only outweigh the controls
         is_large = aim.cell & LARGE
@@ -229,10 +229,11 @@ class Streams:
         is_wanted = (is_unseen and trial.is_strong) if lead is None else is_unseen or self._is_policed(node)
         if not is_wanted or way not in (DOWN, UP) or not self._can_loop(node):
             return False
-        turned = self._evidence.places.own(node)[WAY + BOUNCE, trial.aim.cell | PINNED | LARGE, PROBES]
+        turned = self._evidence.places.own(node)[WAY + BOUNCE, trial.aim.cell | PINNED | LARGE]
         if lead is None:
-            return bool(turned * SOUGHT[LOUDER] < CLEAR_ODDS)
-        return bool(turned * lead["rate"] <= CLEAR_ODDS and lead["slot"] == BY_WAY)
+            return bool(turned[PROBES] * SOUGHT[LOUDER] < CLEAR_ODDS)
+        due = turned[RUNS if lead["pattern"] == OUTAGE else PROBES] * min(lead["rate"], LOUD)
+        return bool(due <= CLEAR_ODDS and (is_unseen or lead["slot"] == BY_WAY))
 
     def _most_rate(self, trial: Trial, now: float) -> float:
         budget = self._trials.budget
