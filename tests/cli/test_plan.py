@@ -77,3 +77,13 @@ def test_a_sound_fabric_with_background_loss_makes_copies_within_the_planned_ran
     planned, made = costs(file), Simulation(scenario).run().run.copies_sent / scenario.duration
     assert 2 * planned["copies"] < made < planned["most_copies"]
     assert f"{planned['copies']:,} at least" in plan(file) and f"{planned['most_copies']:,} at most" in plan(file)
+
+
+def test_each_tiers_copies_are_given_beside_its_mirrors_limit(tmp_path: Path) -> None:
+    limit = {"at": 0, "kind": "mirror_limit", "switch": "tor-*", "per_second": 5000}
+    scenario = Scenario(duration=1, fabric=FABRIC | {"mirror_egress": False}, events=[limit], states_limits=True)
+    (file := tmp_path / "topology.yaml").write_text(topology_of(scenario).model_dump_json())
+    loads = {load["tier"]: load for load in costs(file)["mirrors"]}
+    assert (loads["tor"]["peak"], loads["leaf"]["peak"]) == (5000, None)
+    assert 2 * 3 * 10 < loads["tor"]["steady"] < 100  # ten NICs' census, there and back
+    assert "for follow-up: tor." in plan(file)

@@ -514,3 +514,15 @@ def test_so_is_that_of_another_switch(site: Site, system: str) -> None:
     for hostname in ("a/tor", "A/TOR.example.net"):
         with pytest.raises(BadInput, match="is the configuration of a/tor"):
             printed(hostname)
+
+
+def test_a_mirrors_limit_is_printed_as_a_policer_that_the_undo_removes(site: Site) -> None:
+    limited = {"mirror": {"erspan": 1, "limit": 20_000}}
+    fragment = site.sonic(**limited)
+    policer = fragment["POLICER"][fragment["MIRROR_SESSION"]["hopsight"]["policer"]]
+    assert (policer["meter_type"], policer["cir"], policer["red_packet_action"]) == ("packets", "20000", "drop")
+    running = site.running(database := loaded(CONFIG_DB, fragment))
+    assert not undone(database, site.run("spine", "--undo", *running).stdout).get("POLICER")
+    with pytest.raises(BadInput, match="has a policer"):
+        site.sonic(*running)
+    assert "monitor session hopsight rate-limit per-ingress-chip 256 mbps" in site.eos(**limited)

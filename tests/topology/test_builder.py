@@ -123,3 +123,11 @@ def test_hosts_switches_and_links_come_and_go_with_no_check_of_the_whole_file(tm
     file.write_text(described.model_dump_json().replace(described.hosts["host-0-0-0"][0], "10.0.1.1", 1))
     with pytest.raises(BadInput, match="is used 2 times"):
         builder.build(file)
+
+
+def test_the_only_limit_of_a_mirror_is_spliced_in_and_out():
+    old = topology_of(SCENARIO).model_dump()
+    (new := copy.deepcopy(old))["switches"][-1]["mirror"]["limit"] = 20_000
+    fabrics = [build_fabric(TopologyFile.model_validate(each)) for each in (old, new)]
+    assert changed_fabric(Parsed.of(old), fabrics[0], Parsed.of(new)).fingerprint == fabrics[1].fingerprint
+    assert changed_fabric(Parsed.of(new), fabrics[1], Parsed.of(old)).fingerprint == fabrics[0].fingerprint

@@ -24,6 +24,7 @@ REPORT = """\
                     {follow_up_allowance:>12,} more at most, to follow up missing replies
   copies a second   {copies:>12,} at least, while no probe and no copy is lost
                     {most_copies:>12,} at most, with all the follow-up
+  from one switch   {by_tier}
   Gbit/s            {probe_gbit:>12} of probes
                     {prober_gbit:>12} from each of the topology's probers ({probers_listed})
                     {copy_gbit:>12} of copies, at least
@@ -40,6 +41,15 @@ least copies, so size no policer by those. `hopsight simulate` counts them, and 
 TOO_FEW_LARGE = """\
 Only {large_share:.0%} of the large probes that the promise needs fit under the caps, so switches may read `partial`.
 Add probers, or raise probing.max_gbit, max_rate or budget."""
+
+ENOUGH_SPARE = 15_000  # chosen: copies a second. With 20,000 pages are in time, and with 10,000 many are not
+TIGHT_LIMITS = f"""
+Pages can be late where a mirror's limit leaves under {ENOUGH_SPARE:,} copies a second for follow-up: {{tight}}."""
+
+
+def _mirror_line(load: dict[str, Any]) -> str:
+    peak = f"{load['peak']:,} at most, by `mirror.limit`" if load["peak"] else "no `mirror.limit` bounds the peak"
+    return f"{load['steady']:>12,} steady copies at the busiest {load['tier']}; {peak}"
 
 
 def _option(meaning: str, default: object) -> Any:
@@ -78,4 +88,8 @@ def plan(
     probing = _with_options(probing, headroom=headroom, budget=budget)
     costs = asdict(costs_of(Site.of(load_fabric(topology), promise, probing, b""), analyzers))
     report = f"{REPORT}\n{TOO_FEW_LARGE}" if costs["large_share"] < 1 else REPORT
-    print(json.dumps(costs) if as_json else report.format(**costs))
+    limited = [load for load in costs["mirrors"] if load["least_spare"] is not None]
+    tight = [load["tier"] for load in limited if load["least_spare"] < ENOUGH_SPARE]
+    report += TIGHT_LIMITS * bool(tight)
+    by_tier = f"\n{'':20}".join(map(_mirror_line, costs["mirrors"])) or "none: no switch has a mirror"
+    print(json.dumps(costs) if as_json else report.format(**costs, by_tier=by_tier, tight=", ".join(tight)))

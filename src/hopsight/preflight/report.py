@@ -56,8 +56,7 @@ class Report(BaseModel):
     def applied_to(self, described: TopologyFile) -> TopologyFile:
         measured = described.model_copy(deep=True)
         for switch in measured.switches:
-            switch.mirror, switch.mac = (
-                self.mirrors.get(switch.name, switch.mirror),
-                self.macs.get(switch.name, switch.mac),
-            )
+            if found := self.mirrors.get(switch.name):  # its limit is not measured
+                switch.mirror = (switch.mirror or found).model_copy(update=found.model_dump(exclude={"limit"}))
+            switch.mac = self.macs.get(switch.name, switch.mac)
         return measured

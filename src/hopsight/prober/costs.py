@@ -16,6 +16,7 @@ from hopsight.prober.side_links import side_rate
 from hopsight.topology.domains import Domain, domains_of
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_NONE, Fabric
 from hopsight.topology.graph import side_ports
+from hopsight.topology.multipath import Multipath
 from hopsight.topology.routes import MAX_HOPS
 from hopsight.wire.layout import IPV4, IPV6
 from hopsight.wire.probe import TCP_BYTES
@@ -31,6 +32,16 @@ VETH_PROBE_S, VETH_COPY_S = 1800e-9, 1400e-9  # more, where the kernel copies ea
 PROCESS_CORES, LOCALIZER_CORES, LEDGER_CORES = 0.25, 0.35, 1.1  # the last is for the stores and the api nodes together
 ARCHIVED_BYTES_PER_PROBER, ARCHIVED_BYTES_UNANSWERED, ARCHIVED_BYTES_FOLLOW_UP = 1000, 1.25, 0.2  # the first, a second
 UNANSWERED_SHARE = 0.01  # chosen: of the probes, for hosts that are off or stalled
+
+
+@dataclass(frozen=True)
+class MirrorLoad:
+    """Copies a second from one switch of a tier."""
+
+    tier: str
+    steady: int  # from the busiest
+    peak: int | None  # the highest of their limits, which their policers keep; None if one has no limit
+    least_spare: int | None  # that a limit leaves for follow-up
 
 
 @dataclass(frozen=True)
@@ -65,6 +76,7 @@ class Costs:
     other_cores: float  # theirs, the stores' and the api nodes'
     archive_gb_a_day: float
     most_archive_gb_a_day: float  # with the whole allowance of follow-up spent
+    mirrors: list[MirrorLoad]  # for each tier
 
 
 class _Steady(NamedTuple):
@@ -114,6 +126,20 @@ def _to_busiest_host(fabric: Fabric, rows: np.ndarray, amounts: np.ndarray) -> f
             by_kind[kind][first : first + span] += amount / span
     to_nics = by_kind[NICS] + np.repeat(by_kind[RACKS] / sizes.clip(1), sizes)
     return float(np.bincount(np.unique(fabric.nic_host, return_inverse=True)[1], to_nics).max(initial=0))
+
+
+def _mirror_loads(site: Site) -> list[MirrorLoad]:
+    """The census crosses a switch down and back. The mirror tests are few, and are counted as if they went with it."""
+    fabric, rates, sizes = site.fabric, site.rates, np.diff(site.fabric.rack_start)
+    crossing = Multipath(fabric).spread(rates.census * sizes + rates.mirror_tests * len(fabric) / len(sizes))
+    steady = crossing * (2 + (fabric.egress != EGRESS_NONE) + (fabric.egress == EGRESS_ALL))
+    tiers, loads = np.array(fabric.tiers), []
+    for tier in dict.fromkeys(tiers[fabric.erspan > 0].tolist()):
+        is_in = (tiers == tier) & (fabric.erspan > 0)
+        limits = fabric.stated_limits[is_in]
+        spare = round((limits - steady[is_in])[limits > 0].min()) if limits.any() else None
+        loads.append(MirrorLoad(tier, round(steady[is_in].max()), int(limits.max()) if limits.all() else None, spare))
+    return loads
 
 
 def costs_of(site: Site, analyzers_listed: int = 0) -> Costs:
@@ -183,4 +209,5 @@ def costs_of(site: Site, analyzers_listed: int = 0) -> Costs:
         other_cores=round(LOCALIZER_CORES * localizers + LEDGER_CORES, 1),
         archive_gb_a_day=round(archived * DAY_S / 1e9, 1),
         most_archive_gb_a_day=round((archived + ARCHIVED_BYTES_FOLLOW_UP * follow_up) * DAY_S / 1e9, 1),
+        mirrors=_mirror_loads(site),
     )

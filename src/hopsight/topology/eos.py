@@ -1,5 +1,6 @@
 """A switch's set-up for Arista EOS. Untested on hardware."""
 
+import math
 import re
 from dataclasses import dataclass, replace
 from itertools import takewhile
@@ -12,6 +13,7 @@ from hopsight.topology.switch_setup import COPY_DSCP, COPY_TTL, UNTESTED, Dialec
 from hopsight.wire.layout import LAYOUTS
 
 DIALECT = Dialect("EOS", PORT, "Ethernet1/1 or Port-Channel1", eos_name)
+LARGEST_COPY_BITS = 8 * 1600
 FIRST_REMARK = 1_000_000  # in the mirror's ACL, after its rules
 
 
@@ -96,6 +98,8 @@ class Eos:
 
     def _warnings(self) -> list[str]:
         warnings = ["Such a switch does not number its copies: say `erspan: 1`."] * (self.setup.erspan != 1)
+        if self.setup.limit:
+            warnings.append("EOS limits bits, on each chip. So more copies than `limit` pass if they are small.")
         if cure := self._why_no_decapsulation:
             warnings.append(f"Decapsulation is left out, since it would unwrap anyone's IP-in-IP: {cure}.")
         return warnings
@@ -113,6 +117,9 @@ class Eos:
         for port in setup.entering:
             direction = "both" if port in setup.leaving else "rx"
             lines.append(f"monitor session {name} source {port} {direction} {ip} access-group {name}")
+        if setup.limit:
+            megabits = math.ceil(setup.limit * LARGEST_COPY_BITS / 1e6)
+            lines.append(f"monitor session {name} rate-limit per-ingress-chip {megabits} mbps")
         tunnel = f"source {setup.address} destination {setup.analyzers} ttl {COPY_TTL} dscp {COPY_DSCP}"
         lines += [f"monitor session {name} destination tunnel mode gre {tunnel}", "!"]
         if self._guarded:

@@ -53,6 +53,8 @@ class Fabric:
     # All the addresses above are keys: see `addresses.py`. These have IPv6, in rising order; and 16 bytes for each.
     ipv6_keys: np.ndarray = field(default_factory=lambda: np.zeros(0, np.uint32))
     ipv6: np.ndarray = field(default_factory=lambda: np.zeros(0, np.uint8))
+    # For each switch, the copies a second that its mirror is said to pass, or 0. It is empty if all would be 0.
+    mirror_limit: np.ndarray = field(default_factory=lambda: np.zeros(0, np.int32))
 
     def __len__(self) -> int:
         return len(self.names)
@@ -66,6 +68,11 @@ class Fabric:
     @cached_property
     def number(self) -> dict[str, int]:
         return {name: number for number, name in enumerate(self.names)}
+
+    @property
+    def stated_limits(self) -> np.ndarray:
+        """`mirror_limit`, for each switch even if none has one."""
+        return self.mirror_limit if len(self.mirror_limit) else np.zeros(len(self), np.int32)
 
     @cached_property
     def levels(self) -> int:
@@ -175,6 +182,11 @@ class Fabric:
             peers, chips = self.port_peer[ports][linked], self.port_chip[ports][linked]
             found[switch] = dict(zip(peers.tolist(), chips.tolist(), strict=True))
         return found
+
+
+def unless_all_zero(column: np.ndarray) -> np.ndarray:
+    """An empty column leaves the fingerprint as it was before there was such a column."""
+    return column if column.any() else column[:0]
 
 
 def fingerprint_of(tables: Iterable[bytes | memoryview]) -> int:

@@ -91,6 +91,7 @@ class Folding:
             tiers=[fleet.tiers[switch] for switch in switches],
             pods=[fleet.pods[switch] for switch in switches],
             **{field: getattr(fleet, field)[switches] for field in ("level", "address", "mac", "erspan", "egress")},
+            mirror_limit=fleet.stated_limits[switches],
             port_start=np.searchsorted(owner, np.arange(len(switches) + 1)).astype(np.int32),
             port_kind=kind.astype(np.int8),
             port_peer=peer.astype(np.int32),

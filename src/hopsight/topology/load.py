@@ -10,7 +10,7 @@ import numpy as np
 
 from hopsight.base.inputs import BadInput, read_model
 from hopsight.topology.addresses import Keys
-from hopsight.topology.fabric import TO_NIC, TO_OWN_LEVEL, TO_PROBER, TO_SWITCH, Fabric, addresses_of
+from hopsight.topology.fabric import TO_NIC, TO_OWN_LEVEL, TO_PROBER, TO_SWITCH, Fabric, addresses_of, unless_all_zero
 from hopsight.topology.order import in_order
 from hopsight.topology.rules import levels_of, mistakes_in
 from hopsight.topology.schema import Switch, TopologyFile
@@ -96,6 +96,7 @@ def tables_of(switches: list[Switch], level: dict[str, int], probers: dict[str, 
         mac=np.array([int(s.mac.replace(":", ""), 16) for s in switches], np.int64),
         erspan=np.array([s.mirror.erspan if s.mirror else 0 for s in switches], np.int8),
         egress=np.array([("none", "edge", "all").index(s.mirror.egress) if s.mirror else 0 for s in switches], np.int8),
+        mirror_limit=unless_all_zero(np.array([(s.mirror and s.mirror.limit) or 0 for s in switches], np.int32)),
         port_start=np.cumsum([0, *(len(s.ports) for s in switches)]).astype(np.int32),
         port_kind=np.array([kind for kind, _ in ports], np.int8),
         port_peer=np.array([peer for _, peer in ports], np.int32),

@@ -33,6 +33,7 @@ class Mirror(Strict):
     egress: Literal["none", "edge", "all"] = Field(
         "none", description="which leaving packets are copied too; `edge` is those for a host or a prober"
     )
+    limit: int | None = Field(None, ge=1000, le=10**9, description="the copies a second that its policer lets through")
 
 
 class Switch(Named):

@@ -24,6 +24,8 @@ FIELDS = {4: "IP", 6: "IPV6"}  # a rule matches an address by SRC_ or DST_ and o
 DIALECT = Dialect(
     "SONiC", re.compile(r"Ethernet\d+(/\d+)*|PortChannel\d{1,4}"), "Ethernet0 or PortChannel1", sonic_name
 )
+POLICER = {"meter_type": "packets", "mode": "sr_tcm", "red_packet_action": "drop"}
+BURST_S = 0.1  # derived: of its rate, what the policer saves; a large fleet's prober sends follow-up for 0.08 s at once
 TUNNEL = {
     "tunnel_type": "IPINIP",
     "ecn_mode": "copy_from_outer",
@@ -71,6 +73,8 @@ class Sonic:
         for field, value in self._config_db["MIRROR_SESSION"][NAME].items():
             if session and str(session.get(field, "")).lower() != value.lower():
                 return f"its session {NAME} has another {field}, {session.get(field)}, and SONiC ignores a change"
+        if session.get("policer") == NAME and not self.setup.limit:
+            return f"its session {NAME} has a policer, and the topology gives its mirror no limit"
         for table in self._widened:
             return f"its table {table} seems to have been given our ports, where its own rules then copy too"
         wanted = {_rule_name(*match) for match in self.setup.matches}
@@ -151,7 +155,10 @@ class Sonic:
             "ttl": str(COPY_TTL),
             "queue": "0",
         }
-        found: dict[str, Entries] = {"MIRROR_SESSION": {NAME: session}}
+        found: dict[str, Entries] = {"POLICER": {}, "MIRROR_SESSION": {NAME: session}}
+        if limit := self.setup.limit:
+            session["policer"] = NAME
+            found["POLICER"][NAME] = POLICER | {"cir": str(limit), "cbs": str(round(BURST_S * limit))}
         found |= {"ACL_TABLE_TYPE": {}, "ACL_TABLE": {}, "ACL_RULE": {}}
         families = sorted({*map(family_of, self.setup.probers)})
         for (stage, ports), family in product(self._stages.items(), families):
@@ -233,6 +240,8 @@ class Sonic:
                 _in_database("hset", f"ACL_TABLE|{table}", "ports@", ",".join(ports)),
             ]
         lines.append(_in_database("del", f"MIRROR_SESSION|{NAME}"))
+        if self.setup.limit or (self.present and self.present.MIRROR_SESSION.get(NAME, {}).get("policer") == NAME):
+            lines.append(_in_database("del", f"POLICER|{NAME}"))
         for mark in () if self.present else self.setup.traffic_classes:
             lines.append(f"echo 'Put DSCP {mark} back in its traffic class: only --running shows which it had' >&2")
         for (qos_map, mark), before in self._former_classes.items():

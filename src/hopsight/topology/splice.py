@@ -9,11 +9,11 @@ import numpy as np
 
 from hopsight.topology.domains import domains_of
 from hopsight.topology.excerpt import NotLocal, Parsed, excerpt_of, touched_by
-from hopsight.topology.fabric import TO_NIC, TO_OWN_LEVEL, TO_SWITCH, Fabric
+from hopsight.topology.fabric import TO_NIC, TO_OWN_LEVEL, TO_SWITCH, Fabric, unless_all_zero
 from hopsight.topology.load import build_fabric
 from hopsight.topology.outline import tops_of
 
-BY_SWITCH = "names", "tiers", "pods", "level", "address", "mac", "erspan", "egress"
+BY_SWITCH = "names", "tiers", "pods", "level", "address", "mac", "erspan", "egress", "mirror_limit"
 BY_PORT, BY_NIC = ("port_kind", "port_peer", "port_chip", "port_name"), ("nic_address", "nic_host")
 UNCHANGED = "prober_names", "prober_address", "left_out", "with_unprobed_hosts", "untested"
 UPPER_NICS = "upper_hosts", "upper_addresses", "upper_switches"  # unchanged too
@@ -86,7 +86,7 @@ def _spliced(fabric: Fabric, part: Fabric, touched: set[str], names: list[str]) 
     """The touched switches' rows are those of `part`. Here the two fabrics are numbered one after the other."""
     source = np.array([len(fabric) + part.number[name] if name in touched else fabric.number[name] for name in names])
     number = {name: number for number, name in enumerate(names)}
-    pieces = [replace(each, port_peer=_peers_among(number, each)) for each in (fabric, part)]
+    pieces = [replace(each, port_peer=_peers_among(number, each), mirror_limit=each.stated_limits) for each in (fabric, part)]
     starts = [
         {
             BY_SWITCH: np.arange(len(each) + 1),
@@ -104,6 +104,7 @@ def _spliced(fabric: Fabric, part: Fabric, touched: set[str], names: list[str]) 
             columns[field] = _joined([getattr(pieces[n], field)[first:end] for n, (first, end) in rows])
     ports, nics = (np.concatenate([np.diff(own[group]) for own in starts])[source] for group in (BY_PORT, BY_NIC))
     columns["port_start"] = np.append(0, np.cumsum(ports)).astype(np.int32)
+    columns["mirror_limit"] = unless_all_zero(columns["mirror_limit"])
     columns["nic_switch"] = np.repeat(np.arange(len(names), dtype=np.int32), nics)
     columns["port_peer"][columns["port_kind"] == TO_NIC] = np.arange(nics.sum())
     others = {field.name for field in fields(Fabric)}.difference(columns, UNCHANGED, UPPER_NICS, UNPROBED_PORTS)

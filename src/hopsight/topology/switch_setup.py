@@ -86,6 +86,7 @@ class SwitchSetup:
     entering: list[str]  # the interfaces whose arriving packets are copied
     leaving: list[str]
     traffic_classes: dict[int, int]  # by mark
+    limit: int | None = None  # copies a second
 
 
 @dataclass(frozen=True)
@@ -129,6 +130,7 @@ def setup_of(
         entering=list(dict.fromkeys(ports)),
         leaving=list(dict.fromkeys({"none": [], "edge": edge, "all": ports}[switch.mirror.egress])),
         traffic_classes=traffic_classes,
+        limit=switch.mirror.limit,
     )
 
 

@@ -9,6 +9,7 @@ from hopsight.base.inputs import BadInput
 from hopsight.topology.dual_stack import DualStack
 from hopsight.topology.load import without_collection
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
+from hopsight_lab.scenario.conditions import SwitchLimit
 from hopsight_lab.scenario.schema import Scenario, Shape
 
 # Made-up addresses in 10.0.0.0/8. They are dense, so the lab's switches look them up in a plain array.
@@ -18,6 +19,16 @@ DOCUMENTATION = 0x2001_0DB8  # the first 32 bits of the IPv6 addresses
 
 @without_collection()
 def topology_of(scenario: Scenario) -> TopologyFile:
+    topology = _without_limits(scenario)
+    for event in scenario.events if scenario.states_limits else ():
+        if isinstance(event, SwitchLimit) and event.kind == "mirror_limit":
+            for switch in topology.switches:
+                if switch.mirror and fnmatch.fnmatch(switch.name, event.switch):
+                    switch.mirror = switch.mirror.model_copy(update={"limit": round(event.per_second)})
+    return topology
+
+
+def _without_limits(scenario: Scenario) -> TopologyFile:
     shape, chance = scenario.fabric, random.Random(scenario.seed)
     if not isinstance(shape, Shape):
         return shape.topology.model_copy(deep=True)

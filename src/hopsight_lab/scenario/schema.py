@@ -351,6 +351,7 @@ class Scenario(Strict):
     nic_cap: int = Field(Probing().nic_cap, gt=0)
     classes: list[Literal["default", "storage"]] = Field(["default"], min_length=1)
     topology_mistakes: list[HostsSwapped] = []
+    states_limits: bool = Field(False, description="whether the topology gives the limit of each `mirror_limit` event")
     topology_churn: Churn | None = None
     probing: Probing = Field(Probing(), description="the system's own settings, for experiments; no drill needs it")
     settings: dict[str, Any] = Field(

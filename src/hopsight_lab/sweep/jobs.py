@@ -12,6 +12,7 @@ These take nothing away:
 
     cells-SIZE   the fabric is divided into cells of that size
     large-fleet  the localizers have the budget of a fleet of 1,000 switches or more
+    stated       the topology gives each policed mirror's limit
     uniform      as they end IP-in-IP, switches copy the outer DSCP inward: all, all but the leaves, or one tier
     unanswering  no switch answers a probe for its own address
 """
@@ -29,7 +30,7 @@ from hopsight_lab.sim.campaigns import CAMPAIGNS, draw_scenario
 
 EVENT_KINDS = {*KINDS, "host_off", "link_down", "switch_off", "maintenance", "garbage", "kill", "pause", "cut", "flaky"}
 EVENT_KINDS |= {*PROBING_RULES}
-VARIANTS = "alone, calm, sound, no-KIND, only-KIND, cells-SIZE, large-fleet, uniform and unanswering"
+VARIANTS = "alone, calm, sound, no-KIND, only-KIND, cells-SIZE, large-fleet, stated, uniform and unanswering"
 # SONiC on Broadcom chips is the first of these.
 UNIFORM = [("border-*", "spine-*", "tor-*"), ("border-*", "spine-*", "tor-*"), ("*",), ("spine-*",), ("leaf-*",)]
 APART_S = 1  # between two faults that are `alone`
@@ -90,6 +91,8 @@ def _apply(variant: str, scenario: Scenario, random: Random) -> None:
         kept, scenario.probing = scenario.events, scenario.probing.model_copy(update={"cell_size": int(kind)})
     elif variant == "large-fleet":
         kept = scenario.events
+    elif variant == "stated":
+        kept, scenario.states_limits = scenario.events, True
     elif variant == "uniform":
         designs = [UniformDscp(at=0, kind="uniform_dscp", switch=switches) for switches in random.choice(UNIFORM)]
         kept = scenario.events = [*scenario.events, *designs]

@@ -80,6 +80,8 @@ class Policers:
         self.limit_any_mirror = False  # or did once
         self._takes_whole = np.zeros((3, site.nodes), bool)  # as noted, until that has set a limit
         self._tails_before, self._looped_before = np.zeros((3, site.nodes)), np.zeros(site.nodes)  # at the last review
+        stated = np.pad(site.fabric.stated_limits, (0, site.nodes - len(site.fabric)))
+        self._stated = np.where(stated > 0, stated, np.inf)  # of each mirror, by the topology
         self._expected = np.full(site.nodes, np.inf)  # of each mirror whose limit is not known
         self._most_copies = np.zeros(len(site.fabric))  # a second, from any mirror, since its limit was forgotten
         self.overrun_at = -math.inf  # when the repeats of a switch's losses last helped to overrun its mirror
@@ -87,7 +89,8 @@ class Policers:
     @property
     def copy_limits(self) -> np.ndarray:
         """For each node, the copies a second to keep under. Unlike `limits`, these explain no missing copy."""
-        return np.where(np.isfinite(self.limits[COPIES]), self.limits[COPIES], self._expected)
+        is_known = np.isfinite(known := np.minimum(self.limits[COPIES], self._stated))
+        return np.where(is_known, known, self._expected)
 
     def take_over(self, old: "Policers", nodes: np.ndarray) -> None:
         """Probes that keep under a limit do not show it. `nodes` has the number here of each of that one's, if any."""
