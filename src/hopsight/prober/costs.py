@@ -131,7 +131,7 @@ def _to_busiest_host(fabric: Fabric, rows: np.ndarray, amounts: np.ndarray) -> f
 def _mirror_loads(site: Site) -> list[MirrorLoad]:
     """The census crosses a switch down and back. The mirror tests are few, and are counted as if they went with it."""
     fabric, rates, sizes = site.fabric, site.rates, np.diff(site.fabric.rack_start)
-    crossing = Multipath(fabric).spread(rates.census * sizes + rates.mirror_tests * len(fabric) / len(sizes))
+    crossing = Multipath(fabric).spread(rates.census * sizes + rates.mirror_tests * len(fabric) / max(len(sizes), 1))
     steady = crossing * (2 + (fabric.egress != EGRESS_NONE) + (fabric.egress == EGRESS_ALL))
     tiers, loads = np.array(fabric.tiers), []
     for tier in dict.fromkeys(tiers[fabric.erspan > 0].tolist()):

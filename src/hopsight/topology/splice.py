@@ -86,7 +86,9 @@ def _spliced(fabric: Fabric, part: Fabric, touched: set[str], names: list[str]) 
     """The touched switches' rows are those of `part`. Here the two fabrics are numbered one after the other."""
     source = np.array([len(fabric) + part.number[name] if name in touched else fabric.number[name] for name in names])
     number = {name: number for number, name in enumerate(names)}
-    pieces = [replace(each, port_peer=_peers_among(number, each), mirror_limit=each.stated_limits) for each in (fabric, part)]
+    pieces = [
+        replace(each, port_peer=_peers_among(number, each), mirror_limit=each.stated_limits) for each in (fabric, part)
+    ]
     starts = [
         {
             BY_SWITCH: np.arange(len(each) + 1),

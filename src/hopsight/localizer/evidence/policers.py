@@ -36,7 +36,6 @@ from hopsight.localizer.tuning import (
     LIMIT_GROWTH,
     LIMIT_S,
     LIMIT_SHARE,
-    LOUD,
     RECENT_S,
     SILENT_S,
     STRAY_SHAPE,
@@ -124,11 +123,12 @@ class Policers:
     def note_overrun(self, switch: int, loss: float, now: float) -> None:
         """For a suspect that seems to lose that share. Its mirror can be so overrun, as by the repeats of what it
         loses, that no run shows a tail. If it passes many copies and misses more, it is taken to be policed."""
-        if self._mirrors.shares[switch, :, ANY_COPY].min() < 1 / 2:
+        if (missing := self._mirrors.shares[switch, :, ANY_COPY].min()) < 1 / 2:
             return
         if (passing := self._passing(np.array([switch]), now)[COPIES, 0]) <= LEAST_LIMITS[COPIES]:
             return
-        if loss > LOUD and loss * self._baselines.rates[switch].sum() * REPEAT_RUN > TINY_SHARE * passing:
+        # Its loss reads too low by the copies that are missing. Repeats are cut in the whole fleet, or not at all.
+        if loss * self._baselines.rates[switch].sum() * REPEAT_RUN > TINY_SHARE * passing * (1 - missing):
             self.overrun_at = now
         if np.isinf(self.limits[COPIES, switch]):
             self.limits[COPIES, switch], self._most[COPIES, switch] = LIMIT_SHARE * passing, passing
@@ -192,7 +192,7 @@ class Policers:
 
     def _expect_limits(self) -> None:
         """It takes an overrun to learn a mirror's limit, and that spoils its trial's count. But the switches of a level
-        are mostly set up alike. So each is expected to pass what the policed ones do, unless as many passed far more."""
+        are mostly set up alike. So each is expected to pass what the policed ones do, unless as many passed more."""
         most, levels, is_known = self._most_copies, self._site.fabric.level, np.isfinite(self.limits[COPIES])
         np.maximum(most, sum(self._copies.values()) / HEALTH_S, out=most)
         self._expected[:], is_known = np.inf, is_known[: len(most)]

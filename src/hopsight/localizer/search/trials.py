@@ -330,7 +330,7 @@ class Trials(dict[int, Trial]):
             self._aim_afresh(trial, now)
             return
         is_loud = weighing and weighing.supposed_rate > LOUD and weighing.fault["events"] > ENOUGH / 2
-        if is_loud or (weighing and evidence.policers.are_any_known and is_promising(weighing.fault)):
+        if weighing and (is_loud or (evidence.policers.are_any_known and is_promising(weighing.fault))):
             evidence.policers.note_overrun(node, weighing.supposed_rate, now)
         may_be_links = False
         if weighing and weighing.margin > 0 and node not in evidence.lifeless:
