@@ -15,9 +15,9 @@ import pytest
 from hopsight.base.inputs import read_model
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 from hopsight_lab.cluster.local import CONFIG, wait_until_ready
-from hopsight_lab.linux import clos, namespaces
+from hopsight_lab.linux import bgp, clos, namespaces
 from hopsight_lab.linux.namespaces import inside, shell
-from hopsight_lab.linux.site import PROBER, TOPOLOGY, LinuxSite
+from hopsight_lab.linux.site import PROBER, TOPOLOGY, LinuxSite, linux_topology
 from hopsight_lab.network.clos import mac_of
 
 OBSTACLE = namespaces.missing(clos.PROGRAMS)
@@ -170,3 +170,15 @@ def test_after_a_preflight_a_fault_on_one_tor_of_a_pair_is_named(tmp_path: Path,
         assert {event.switch for event in site.client.alert_page().events} == {"right"}
 
     on_the_site(tmp_path, test, topology)
+
+
+@pytest.mark.skipif(bool(namespaces.missing(bgp.PROGRAMS)), reason="FRR is not installed")
+def test_hosts_that_frr_routes_answer_in_ipv6_and_what_is_amiss_there_is_found(tmp_path: Path) -> None:
+    def test(site: LinuxSite) -> None:
+        assert preflight(tmp_path) == (0, {})
+        deaf = site.dropping("host-0-1", "input", "", 1)
+        with site.without("spine-a", clos.MIRROR), site.without("tor-2", clos.DECAP), deaf:
+            found = preflight(tmp_path)
+        assert found == (1, {"no_mirror": ["spine-a"], "no_decap": ["tor-2"], "no_reply": ["host-0-1"]})
+
+    on_the_site(tmp_path, test, linux_topology(6))

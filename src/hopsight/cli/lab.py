@@ -135,21 +135,22 @@ def export(
 @app.command()
 def linux(
     out: Annotated[Path, typer.Option(help="A new folder for the configuration, the logs and result.json.")],
+    ipv6: Annotated[bool, typer.Option("--ipv6", help="Give it only IPv6, and have FRR route it.")] = False,
 ) -> None:
     """As root: run hopsight on a Clos of network namespaces, and break it. Exits 1 if a promise is not kept."""
     from hopsight.cli import display
     from hopsight.cli.warm_up import compile_kernels
     from hopsight_lab.cluster.local import NotReady
-    from hopsight_lab.linux import clos, namespaces, site, trial
+    from hopsight_lab.linux import bgp, clos, namespaces, site, trial
 
-    if reason := namespaces.missing(clos.PROGRAMS):
+    if reason := namespaces.missing([*clos.PROGRAMS, *bgp.PROGRAMS * ipv6]):
         raise BadInput(f"no Linux Clos here: {reason}")
     with blaming(str(out)):
         out.mkdir(parents=True)
     with display.waiting("compiling the hot loops; only the first time is slow"):
         compile_kernels()
     try:
-        with site.LinuxSite(out) as running:
+        with site.LinuxSite(out, site.linux_topology(6 if ipv6 else 4)) as running:
             result = trial.run_trial(running, display.show_step)
     except (namespaces.Unavailable, NotReady) as error:
         raise BadInput(str(error)) from error

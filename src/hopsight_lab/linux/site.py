@@ -28,13 +28,14 @@ TOPOLOGY = "topology.yaml"
 MOST_PROBES_PER_S = 40_000
 
 
-def linux_topology() -> TopologyFile:
+def linux_topology(family: int = 4) -> TopologyFile:
+    address = ("10.{}.{}.{}" if family == 4 else "fd00:{}:{}::{}").format
     ports = {border: [PROBER, *SPINES] for border in BORDERS} | {spine: [*BORDERS, *RACKS] for spine in SPINES}
     ports |= {tor: [*SPINES, *hosts] for tor, hosts in RACKS.items()}
     switches = [
         Switch(
             name=name,
-            address=f"10.0.1.{number}",
+            address=address(0, 1, number),
             mac=mac_of(number).to_bytes(6).hex(":"),
             tier="border" if name in BORDERS else name.partition("-")[0],
             mirror=Mirror(erspan=2 if number % 2 else 3, egress="none" if name in SPINES else "edge"),
@@ -42,8 +43,8 @@ def linux_topology() -> TopologyFile:
         )
         for number, (name, peers) in enumerate(ports.items(), 1)
     ]
-    hosts = {host: [f"10.2.{r}.{h}"] for r, rack in enumerate(RACKS.values()) for h, host in enumerate(rack, 1)}
-    return TopologyFile(switches=switches, hosts=hosts, probers={PROBER: "10.0.0.1"})
+    hosts = {host: [address(2, r, h)] for r, rack in enumerate(RACKS.values()) for h, host in enumerate(rack, 1)}
+    return TopologyFile(switches=switches, hosts=hosts, probers={PROBER: address(0, 0, 1)})
 
 
 def _configuration(described: TopologyFile) -> dict[str, Any]:
@@ -94,10 +95,13 @@ class LinuxSite:
     def send_customer_packets(self, source: str, target: str) -> None:
         """From one host to another, with each DSCP that marks a probe. No switch may copy them."""
         discard = self._hosts[target][0], 9
+        family, field = (
+            ("AF_INET", "IPPROTO_IP, IP_TOS") if self._clos.family == 4 else ("AF_INET6", "IPPROTO_IPV6, IPV6_TCLASS")
+        )
         for mark in self._config.probing.marks:
             script = (
-                "from socket import *; line = socket(type=SOCK_DGRAM);"
-                f"line.setsockopt(IPPROTO_IP, IP_TOS, {mark << 2}); line.sendto(bytes(100), {discard})"
+                f"from socket import *; line = socket({family}, SOCK_DGRAM);"
+                f"line.setsockopt({field}, {mark << 2}); line.sendto(bytes(100), {discard})"
             )
             shell(source, [f'{sys.executable} -c "{script}"'])
 
@@ -105,9 +109,9 @@ class LinuxSite:
     def dropping(self, namespace: str, hook: str, which: str, one_in: int) -> Iterator[None]:
         """Drops at random one in so many of the packets that pass an nftables hook and match `which`."""
         chain = f"chain loss {{ type filter hook {hook} priority 0; {which} numgen random mod {one_in} 0 drop; }}"
-        shell(namespace, [f"nft 'table ip trouble {{ {chain}; }}'"])
+        shell(namespace, [f"nft 'table {self._clos.words.header} trouble {{ {chain}; }}'"])
         yield
-        shell(namespace, ["nft delete table ip trouble"])
+        shell(namespace, [f"nft delete table {self._clos.words.header} trouble"])
 
     @contextmanager
     def without(self, switch: str, priority: int) -> Iterator[None]:

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from hopsight_lab.linux import clos, namespaces
+from hopsight_lab.linux import bgp, clos, namespaces
 from hopsight_lab.linux.trial import Result
 
 OBSTACLE = namespaces.missing(clos.PROGRAMS)
@@ -14,9 +14,19 @@ OBSTACLE = namespaces.missing(clos.PROGRAMS)
 @pytest.mark.cores(8)
 @pytest.mark.skipif(bool(OBSTACLE), reason=f"no Linux Clos here: {OBSTACLE}")
 def test_a_lossy_spine_is_named_in_time_and_troubled_hosts_raise_no_alert(tmp_path: Path) -> None:
-    out = tmp_path / "lab"
+    run_and_check(tmp_path / "lab")
+
+
+@pytest.mark.cluster
+@pytest.mark.cores(8)
+@pytest.mark.skipif(bool(OBSTACLE or namespaces.missing(bgp.PROGRAMS)), reason="no Linux Clos with FRR here")
+def test_so_it_is_in_ipv6_routed_by_frr(tmp_path: Path) -> None:
+    run_and_check(tmp_path / "lab", "--ipv6")
+
+
+def run_and_check(out: Path, *options: str) -> None:
     run = subprocess.run(
-        [sys.executable, "-m", "hopsight", "lab", "linux", "--out", out], capture_output=True, text=True
+        [sys.executable, "-m", "hopsight", "lab", "linux", "--out", out, *options], capture_output=True, text=True
     )
     assert run.returncode == 0, run.stdout + run.stderr
 
