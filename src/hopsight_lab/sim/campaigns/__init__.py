@@ -7,6 +7,7 @@ from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.campaigns import (
     beside_loud,
     failures,
+    families,
     fleets,
     hard_cases,
     innocent,
@@ -43,6 +44,8 @@ CAMPAIGNS: dict[str, Callable[[Random], Draft]] = {
     "cells": operations.cells,
     "live-changes": operations.live_changes,
     "probing-rules": operations.probing_rules,
+    "ipv6": families.ipv6,
+    "dual-stack": families.dual_stack,
 }
 
 

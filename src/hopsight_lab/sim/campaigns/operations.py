@@ -21,10 +21,15 @@ def cells(random: Random) -> Draft:
     draft = Draft(random, DAY_S, **SMALL)
     draft.machines, draft.more = Machines(probers=2, analyzers=3), {"probing": Probing(cell_size=8)}
     routine.add_routine(draft, [*ROUTINE, routine.hosts_off, routine.surges, routine.switch_away])
+    fail_analyzers_in_turn(draft)
+    return with_faults(draft, SHAPES, (SHORT_S, LONG_S))
+
+
+def fail_analyzers_in_turn(draft: Draft) -> None:
+    random = draft.random
     for start in (0, 18, 36):
         failure = {"kind": random.choice(["kill", "pause", "cut"]), "process": f"analyzer-{random.randrange(3)}"}
         draft.add({"at": moment(random, start, start + 4), "for": moment(random, 1, 6), **failure})
-    return with_faults(draft, SHAPES, (SHORT_S, LONG_S))
 
 
 def live_changes(random: Random) -> Draft:
