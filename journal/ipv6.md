@@ -30,3 +30,16 @@ Where only a part of the fleet has a family:
 | probe a family only if everything has it | one old host turns IPv6 off for the fleet |
 | send the other family in its place | a spine's IPv6 probes would be mostly IPv4, and it would read `healthy` on them |
 | **route each family's loopbacks round what lacks it, and withhold what cannot be sent** | a withheld probe is `UNSENT`, which the system knew already. `healthy` asks nothing of a way that has no traffic in the family |
+
+## Where the families differ in more than the family
+
+Each of these gave a false statement in a simulation.
+
+| what | the false statement | what is done |
+| --- | --- | --- |
+| a switch ends tunnels in IPv4 alone, from the start | a page for a black hole of IPv6. IPv4 shows its links to be up, so they do not seem shut | the probers withhold a family's loopbacks from a switch until a test has returned (`prober/tunnel_ends.py`) |
+| it stops ending them later | the same | no page while only that family's loopbacks die there, from above too, and none of its routed probes (`inference/one_tunnel.py`). Testing again in the prober would lose the race with the page |
+| loss from 1,400 bytes up | "IPv4 only", since an IPv6 loopback has shrunk below that | IPv4 is named only if it also loses routed or small probes |
+| the mirrors have no IPv6 rule | "IPv4 only", and `healthy` | no family is named while the mirror misses as many copies as the other has probes there. On dual stack a mirror is relied on up to 30% missing, and not 60% |
+
+With two queues, the four classes are compared alone, and if several lose, by family and by queue.

@@ -46,6 +46,7 @@ class Leg(BaseModel, frozen=True):
     name: str = Field("", description="for people; empty if it is only a control")
     controls: tuple[int, ...] = Field((), description="the legs that share its way, but for the part that it tests")
     excused: float = Field(0, description="the loss that known faults elsewhere may add to it")
+    idle: tuple[str, ...] = Field((), description="a family that this part does not carry, as a class's name has it")
 
 
 class Verification(Signed, frozen=True):

@@ -22,6 +22,7 @@ from hopsight.base.records import AlertEvent, Growth, Part
 from hopsight.localizer.evidence.flows import NEARLY_ALL
 from hopsight.localizer.experiment.repeats import AGREEING, change_in_loss
 from hopsight.localizer.tuning import QUIET_S, WIDE_MARGIN
+from hopsight.plan.classes import is_within
 
 LOSS_GROWTH = 10  # chosen: an estimate may be out by a factor of 4, so a smaller rise may be only a correction
 NARROWING_GROWTH = 100  # chosen: the same losses are a far larger share of one link's packets than of its switch's
@@ -153,6 +154,6 @@ def _is_renamed(old: Part, new: Part, is_new: bool, aliases: list[str]) -> bool:
 def _hits_more(old: Part, new: Part) -> bool:
     return (
         old.direction not in ("any", new.direction)
-        or old.traffic_class not in (None, new.traffic_class)
+        or not is_within(new.traffic_class, old.traffic_class)
         or old.large_packets > new.large_packets
     )

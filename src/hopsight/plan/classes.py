@@ -19,6 +19,19 @@ def parts_of(name: str) -> tuple[str, str]:
     return (traffic, family) if family in ("IPv4", "IPv6") else (name, "")
 
 
+def divisions(names: list[str]) -> list[dict[str, list[int]]]:
+    """The ways to sort those classes into named groups: each alone; and, if they have both parts, by each part."""
+    found = [{name: [at] for at, name in enumerate(names)}]
+    for parts in zip(*map(parts_of, names), strict=True) if all(parts_of(names[0])) else ():
+        found.append({part: [at for at, own in enumerate(parts) if own == part] for part in parts})
+    return found
+
+
+def is_within(name: str | None, wider: str | None) -> bool:
+    """Whether a class is among those that an alert's `traffic_class` stands for."""
+    return wider in (None, name, *parts_of(name or ""))
+
+
 def unprobed_families(fabric: Fabric) -> list[int]:
     """Those in which some switch or host has an address, and no probe is sent."""
     unprobed = (family for family in FAMILIES if family not in families_of(fabric))
@@ -40,11 +53,11 @@ def racks_without(fabric: Fabric, probing: Probing) -> np.ndarray:
 
 def idle_ways(fabric: Fabric, probing: Probing) -> tuple[np.ndarray, ...]:
     """The switches, ways and classes in which nothing has to be probed, as an index."""
-    by_family = {family: _without_traffic(fabric, family) for family in families_of(fabric)}
+    by_family = {family: without_traffic(fabric, family) for family in families_of(fabric)}
     return np.nonzero(np.stack([by_family[traffic.family] for traffic in probing.classes.values()], axis=-1))
 
 
-def _without_traffic(fabric: Fabric, family: int) -> np.ndarray:
+def without_traffic(fabric: Fabric, family: int) -> np.ndarray:
     """By switch and way: whether no packet of that family has reason to go so. A switch carries a family if it, or a
     switch or host below it, has an address in it."""
     if has_family(fabric, np.append(fabric.address, fabric.target_address), family).all():

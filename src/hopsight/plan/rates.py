@@ -7,7 +7,7 @@ import numpy as np
 
 from hopsight.base.config import Probing, Promise
 from hopsight.plan.members import bundled_upwards
-from hopsight.topology.addresses import families_of
+from hopsight.topology.addresses import families_of, has_family
 from hopsight.topology.domains import Domain
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.routes import full_visits, most_visits, short_visits
@@ -131,7 +131,9 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric, domain: Domai
     sizes = np.bincount(fabric.level[is_own]).tolist()
     sizes[0] -= (bare := int((is_own & (fabric.level == 0))[fabric.first_tor :].sum()))
     cap = min(probing.max_rate * probers, 0.999 * (probing.budget or math.inf) * nics)
-    census = min(CENSUS_SLACK * probing.census, 0.99 * cap / nics)
+    own_nics = fabric.nic_address[is_own[fabric.nic_switch]]  # one that lacks a family gets none of that one's share
+    sendable = float(np.mean([has_family(fabric, own_nics, it) for it in families_of(fabric)])) if len(own_nics) else 1
+    census = min(CENSUS_SLACK * probing.census / sendable, 0.99 * cap / nics)
     mirror_tests = min(
         MIRROR_TESTS_PER_SWITCH, min(MOST_MIRROR_TESTS * probers, 0.2 * (cap - census * nics)) / switches
     )

@@ -48,7 +48,7 @@ def never_falsely_healthy(record: Record) -> Iterator[str]:
         unmirrored = set(record.layout.unmirrored)
         for silence in record.mirrors_off:
             if _is_within(reading, downtime.deadline(silence.start, NOTICE_S), silence.end):
-                unseen |= silence.switches
+                (unmirrored if silence.spec.family else unseen).update(silence.switches)  # the other is still seen
             if record.is_strict and _is_within(reading, silence.start + NOTICE_S, silence.end):
                 unmirrored |= silence.switches
         unwatched = set().union(*(own for own, start, end in dark if _is_within(reading, start, end)))

@@ -316,6 +316,7 @@ class Record:
         return episode.switches <= self.layout.unmirrored or any(
             episode.switches <= off.switches and max(off.start - episode.start, episode.end - off.end) <= SAME_MOMENT_S
             for off in self.mirrors_off
+            if off.spec.family in (None, getattr(episode.spec, "family", None))
         )
 
     def must_alert(self, episode: Episode[Any]) -> bool:

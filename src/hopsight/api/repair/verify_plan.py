@@ -13,8 +13,9 @@ from hopsight.api.wording import listed
 from hopsight.base.config import Probing, Promise
 from hopsight.base.repairs import Leg, Verification
 from hopsight.ledger.alerts.state import AlertState
-from hopsight.plan.classes import class_names
-from hopsight.topology.addresses import address_text
+from hopsight.plan.classes import class_names, without_traffic
+from hopsight.topology.addresses import address_text, families_of, has_family
+from hopsight.topology.graph import ACROSS
 from hopsight.topology.names import may_be_bonded
 
 EXPECTED_LOSSES = (
@@ -114,8 +115,16 @@ def _side_links(places: list[Place], wiring: Wiring) -> dict[Place, int]:
 def _legs(wiring: Wiring, places: list[Place], links: list[int], nics: list[int], excused: float) -> list[Leg]:
     """A link's control turns back at its upper end. A host's are other hosts of its rack."""
     fabric, legs, is_switch = wiring.fabric, dict[Leg, int](), not places[0].peer
+    idle_ways = {family: without_traffic(fabric, family) for family in families_of(fabric)}
 
-    def add(kind: str, switch: str, **fields: object) -> int:
+    def add(kind: str, switch: str, key: int | None = None, **fields: object) -> int:
+        """`key` is a NIC's address."""
+        ways = np.s_[fabric.number[switch], ACROSS if kind == "across" else ...]
+        lacks = {
+            family: idle[ways].all() if key is None else ~has_family(fabric, np.array([key]), family)[0]
+            for family, idle in idle_ways.items()
+        }
+        fields["idle"] = [f"IPv{family}" for family in lacks if lacks[family] and not all(lacks.values())]
         return legs.setdefault(Leg.model_validate({"kind": kind, "switch": switch, "rate": 0} | fields), len(legs))
 
     for place in map(wiring.place_of_link, links):
@@ -131,6 +140,7 @@ def _legs(wiring: Wiring, places: list[Place], links: list[int], nics: list[int]
         add(
             "nic",
             place.switch,
+            fabric.nic_address[nic],
             peer=address_text(fabric, fabric.nic_address[nic]),
             name=str(place),
             controls=controls,

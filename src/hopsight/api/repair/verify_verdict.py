@@ -9,6 +9,7 @@ from hopsight.api.repair.verify_schema import LegReport, VerifyReport
 from hopsight.api.wording import listed, percent
 from hopsight.base.records import Loss
 from hopsight.base.repairs import COUNTS, LOST, SENT, UNANSWERED, Leg, Verification
+from hopsight.plan.classes import parts_of
 from hopsight.prober.tuning import HEAVY_LOSS
 from hopsight.wire.probe import MTU
 
@@ -35,7 +36,7 @@ def judge(
         _leg(leg, name, counts[at, traffic], counts[[*leg.controls], traffic].sum(axis=0), asked.under)
         for at, leg in enumerate(asked.legs)
         for traffic, name in enumerate(classes)
-        if leg.name
+        if leg.name and parts_of(name)[1] not in leg.idle
     ]
     if doubts:
         _spare_busy_servers(asked, legs, doubts)

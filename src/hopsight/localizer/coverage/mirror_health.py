@@ -47,7 +47,7 @@ class MirrorHealth:
         that are not relied on. A single gap is forgiven: one look's copies may have been held up on their way, and a
         mirror may have mended since. One that has another gap is judged by its share."""
         mirrors, is_excused = self._evidence.mirrors, np.isfinite(self._evidence.policers.limits[COPIES])
-        is_high = (mirrors.shares[..., ANY_COPY] > LOSSY_SHARE).any(axis=1)
+        is_high = (mirrors.shares[..., ANY_COPY] > mirrors.lossy_share).any(axis=1)
         for node in np.flatnonzero(is_excused & is_high).tolist():  # a policer lets some through in time
             due, missed = mirrors.copies_since(now - SILENT_S, node)
             share = missed / due if due > LEAST_COPIES else mirrors.shares[node, 0, ANY_COPY]

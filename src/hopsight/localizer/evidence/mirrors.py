@@ -37,6 +37,7 @@ from hopsight.localizer.tuning import (
 )
 from hopsight.plan.rounds import RUN
 from hopsight.plan.site import Site
+from hopsight.topology.addresses import families_of
 
 # The shares that are kept for each switch and size: of all copies, those that are missing; of those that no policer or
 # gap can have taken, likewise; and of runs, those whose last copies are missing.
@@ -58,6 +59,7 @@ class Mirrors:
         self.shares[..., RUN_END] = 0  # or a switch that dies before its first trial would seem to have gaps
         self._sums = np.stack([np.full_like(self.shares, PRIOR_COUNT), PRIOR_COUNT * self.shares], axis=-1)
         self.shares[: len(site.fabric)][site.fabric.erspan == 0] = 1
+        self.lossy_share = LOSSY_SHARE / len(families_of(site.fabric))  # the rule for one of them may be missing
         self.in_view = np.ones((site.nodes, 2))  # by size: the share of probes that no policer leaves uncopied
         self.is_flickering = np.zeros(site.nodes, bool)  # it has lately been dark, and has copied again since
         self.tallies = np.zeros((site.nodes, TALLIES))  # since whoever reads a column last cleared it
@@ -84,7 +86,7 @@ class Mirrors:
     def misses_most(self) -> np.ndarray:
         """For each switch. Outside a trial only a few small copies a second are due from it, and those would take many
         seconds to outweigh the thousand that one look may have missed in a gap."""
-        small, large = (self.shares[..., ANY_COPY] > LOSSY_SHARE).T
+        small, large = (self.shares[..., ANY_COPY] > self.lossy_share).T
         return large | (small & (self._mended < HEALTHY_ODDS))
 
     def shares_when(self, sent_at: float, sent_by: float, nodes: np.ndarray) -> np.ndarray:

@@ -35,7 +35,17 @@ from hopsight.localizer.experiment.table import (
 )
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE
-from hopsight.localizer.tuning import BACKGROUND, CLEAR_ODDS, LEAST_EVENTS, RIVAL_ODDS, WIDE_MARGIN
+from hopsight.localizer.tuning import (
+    BACKGROUND,
+    CLEAR_ODDS,
+    ENOUGH,
+    LEAST_EVENTS,
+    RIVAL_ODDS,
+    SILENT_S,
+    SURE,
+    WIDE_MARGIN,
+)
+from hopsight.plan.classes import divisions, is_within, parts_of
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, UPPER, ports_of, side_of
 
 SPARED_SHARE = (
@@ -75,7 +85,7 @@ class Findings:
         self.of: dict[Comparison, Finding] = {
             "link": self._link(),
             "chip": self._chip(),
-            "class": self._class(),
+            "class": self._class(evidence, now),
             "size": self._size(),
             "direction": self._direction(),
         }
@@ -114,7 +124,8 @@ class Findings:
             small, large = (self._here.take(size, SIZE) for size in range(2))
             return bool(small[EVENTS].sum() >= LEAST_EVENTS and _odds_of_sparing(large, small) < -SPARED_ODDS)
         if comparison == "class":
-            axis, spared = CLASS, [at for at, name in enumerate(self._classes) if name != said.traffic_class]
+            spared = [at for at, name in enumerate(self._classes) if not is_within(name, said.traffic_class)]
+            axis = CLASS
         elif self._fault["slot"] >= BY_CHIP and self._fault["slot"] & ~1 != BY_WHOLE_CHIP:
             other = self._ways()[UP if said.direction == "down" else DOWN]
             return _loses(other[ONE_WAY].sum(), other[PROBES].sum(), RIVAL_ODDS)
@@ -150,17 +161,37 @@ class Findings:
         arms = self._here, self._table.counts[:, :, ELSEWHERE]
         return _compare("chip", ["on this chip", "on the other chips"], arms, [True, None], may_lose=True)
 
-    def _class(self) -> Finding:
-        arms = [self._here.take(traffic, CLASS) for traffic in range(len(self._classes))]
-        names = [f"in the {name} class" for name in self._classes]
-        found = _compare("class", names, arms, self._classes) if len(arms) > 1 else Finding(None, [])
+    def _class(self, evidence: Evidence, now: float) -> Finding:
+        """One class alone; or, where several lose, all of one family or of one queue."""
+        alone, *wider = (self._among(groups, evidence, now) for groups in divisions(self._classes))
+        ranked = [alone] if alone.shown or alone.is_open else [*wider, alone]
+        return max(reversed(ranked), key=lambda finding: (bool(finding.shown), finding.is_open))
+
+    def _among(self, groups: dict[str, list[int]], evidence: Evidence, now: float) -> Finding:
+        arms = [self._here.take(own, CLASS).sum(axis=CLASS) for own in groups.values()]
+        names = [f"in the {name} class" for name in groups]
+        found = _compare("class", names, arms, [*groups]) if len(arms) > 1 else Finding(None, [])
         if found.shown:  # the baseline sends far more probes of the other classes
             since = self._table.losses["sent_by"].min()
             lost = self._flows.lost_through(int(self._fault["node"]), since)["loss"]["traffic"]
-            others = np.count_nonzero(lost != self._classes.index(found.shown))
-            if others >= max(LEAST_EVENTS / 2, (len(lost) - others) / WIDE_MARGIN):
+            others = np.count_nonzero(~np.isin(lost, groups[found.shown]))
+            is_doubted = others >= max(LEAST_EVENTS / 2, (len(lost) - others) / WIDE_MARGIN)
+            if is_doubted or self._may_only_seem_of(parts_of(found.shown)[1], evidence, now):
                 return Finding(None, [arm.model_copy(update={"verdict": "open"}) for arm in found.arms])
         return found
+
+    def _may_only_seem_of(self, family: str, evidence: Evidence, now: float) -> bool:
+        """The families differ in two more respects. A large loopback shrinks twice as fast over IPv6, so that a fault
+        of large packets may spare it. And each has its own mirror rule: without one, its losses are not placed."""
+        if not family:
+            return False
+        is_own = np.array([is_within(name, family) for name in self._classes])
+        events = self._here.compress(is_own, CLASS)[EVENTS]
+        if family == "IPv4" and events.sum() - events[..., 1, 1].sum() < max(LEAST_EVENTS, events.sum() / ENOUGH):
+            return True
+        lately = self._table.since(now - SILENT_S).counts
+        due, missed = evidence.mirrors.copies_since(now - SILENT_S, int(self._fault["node"]))
+        return bool(missed * lately[PROBES].sum() > SURE * due * lately.compress(~is_own, CLASS + 1)[PROBES].sum())
 
     def _size(self) -> Finding:
         arms = [self._here.take(size, SIZE) for size in (1, 0)]

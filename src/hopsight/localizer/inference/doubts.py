@@ -19,6 +19,7 @@ from hopsight.localizer.inference.listing import surest
 from hopsight.localizer.inference.located import for_neighbours, is_placed
 from hopsight.localizer.inference.neighbours import is_apart, may_be_of_heavy_fault
 from hopsight.localizer.inference.odds import odds_against, odds_of_own
+from hopsight.localizer.inference.one_tunnel import may_end_one_family
 from hopsight.localizer.inference.other_tops import are_lost_at_every_top
 from hopsight.localizer.inference.outages import is_no_policer
 from hopsight.localizer.inference.own_end import may_be_its_probers
@@ -154,7 +155,7 @@ def lacks_witnesses(case: Case) -> bool:
 def may_be_sound_gear(case: Case) -> bool:
     """A deep queue or a policer of IP-in-IP would leave such runs, though the weighing does not allow for one."""
     evidence, weighing, now = case.evidence, case.weighing, case.now
-    if look_alikes.is_like_a_deep_queue(evidence, weighing, now):
+    if look_alikes.is_like_a_deep_queue(evidence, weighing, now) or may_end_one_family(evidence, weighing):
         return True
     is_loud = not case.is_dead and weighing.supposed_rate > LOUD
     is_like = case.are_only_loopbacks or (is_loud and policed.is_like_an_overrun_policer(case.own_losses))
