@@ -9,7 +9,6 @@ from hopsight.localizer.coverage.survey import Surveyor
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.search.orders import Dispatcher
 from hopsight.localizer.search.screen import Screen
-from hopsight.localizer.search.top_ups import TopUps
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import RECENT_S, WINDOW_S
 from hopsight.plan.rounds import join
@@ -24,7 +23,7 @@ class Watch:
         self._site, self.evidence = site, Evidence(site, now)
         self.screen, self.bounds = Screen(self.evidence, now), LossBounds(self.evidence, now)
         self.trials = Trials(self.evidence, self.screen)
-        self.dispatcher = Dispatcher(self.evidence, self.screen, self.trials, TopUps(self.evidence, self.bounds))
+        self.dispatcher = Dispatcher(self.evidence, self.screen, self.trials, self.bounds)
         self.surveyor = Surveyor(self.evidence, self.bounds, self.trials, now)
         self._reviewed_at, self._period, self._changes = now, 0, (0, 0)
 

@@ -26,7 +26,7 @@ from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.search.spells import InheritedSpells
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import ACTIVE_S, RECENT_S, SILENT_S, WINDOW_S
+from hopsight.localizer.tuning import ACTIVE_S, QUIET_S, RECENT_S, SILENT_S, WINDOW_S
 from hopsight.plan.rounds import Avoided, join
 from hopsight.prober.losses import SENT
 from hopsight.topology.graph import NONE, ports_of
@@ -176,7 +176,8 @@ class Surveyor:
         """The nodes that may have a fault which is not yet theirs by proof. Either end may answer for a link, also for
         one at a switch whose losses no mirror shows. No fault on a dead switch's links matters."""
         evidence, trials, graph, switches = self._evidence, self._trials, self._site.graph, len(self._site.fabric)
-        doubted = [node for node in np.flatnonzero(now - trials.doubted_at < ACTIVE_S).tolist() if node not in drained]
+        is_doubted = (now - trials.doubted_at < ACTIVE_S) | (now - trials.quietly_lost_at < QUIET_S)
+        doubted = [node for node in np.flatnonzero(is_doubted).tolist() if node not in drained]
         troubled, is_heard = evidence.links.having(State.blocked, State.dead), evidence.mirrors.is_heard(now)
         ends = np.array([graph.owner[troubled], graph.peer[troubled]])
         ends = ends[:, ~np.isin(ends, np.flatnonzero(evidence.is_dead(now))).any(axis=0)]

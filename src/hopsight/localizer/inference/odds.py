@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import BACKGROUND, QUIET_SHARE, WIDE_MARGIN
+from hopsight.localizer.tuning import ALERT_ODDS, BACKGROUND, QUIET_SHARE, WIDE_MARGIN
 
 
 def odds_against(rate: float, other: float, events: float) -> float:
@@ -20,6 +20,11 @@ def odds_of_critical(critical: float, rate: float, events: float) -> float:
     quiet = QUIET_SHARE * critical
     odds = [events * (math.log(loud / quiet) - (loud - quiet) / rate) for loud in (critical, critical / 2)]
     return float(np.logaddexp.reduce(odds)) - math.log(2)
+
+
+def is_past_background(weighing: Weighing) -> bool:
+    """Whether something there surely loses more than a sound switch may, be it this switch or its rival."""
+    return odds_against(float(weighing.fault["rate"]), BACKGROUND, float(weighing.fault["events"])) > ALERT_ODDS
 
 
 def odds_of_own(weighing: Weighing) -> float:

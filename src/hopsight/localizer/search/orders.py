@@ -15,6 +15,7 @@ from hopsight.cluster import messages
 from hopsight.cluster.messages import FOR_NEW_PAGE, LARGE, SORTS, WHOLE_RUN
 from hopsight.cluster.shadows import SHADOW_KEYS
 from hopsight.localizer.budget import between
+from hopsight.localizer.coverage.healthy import LossBounds
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
@@ -24,6 +25,7 @@ from hopsight.localizer.search.faulty_links import FaultyLinks
 from hopsight.localizer.search.room import LEAST_LOOPED, NO_MIRROR, Room
 from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.shadows import ShadowStreams
+from hopsight.localizer.search.slow_count import SlowCount
 from hopsight.localizer.search.streams import (
     CROSSING,
     DETOUR,
@@ -66,7 +68,8 @@ MOST_NEW_PAGES = 4  # chosen: a cell's, that get so much at once
 
 
 class Dispatcher:
-    def __init__(self, evidence: Evidence, screen: Screen, trials: Trials, top_ups: TopUps) -> None:
+    def __init__(self, evidence: Evidence, screen: Screen, trials: Trials, bounds: LossBounds) -> None:
+        top_ups, self._slow_count = TopUps(evidence, bounds), SlowCount(evidence, screen, bounds)
         self._top_ups, self._faulty_links = top_ups, FaultyLinks(evidence)
         self._shadows = ShadowStreams(evidence, screen, trials)
         self._evidence, self._screen, self._trials, self._site = evidence, screen, trials, evidence.site
@@ -84,8 +87,10 @@ class Dispatcher:
         urgent = {
             node: list[Stream]() for node, trial in self._trials.items() if trial.stage in (Stage.suspect, Stage.proved)
         }
+        near_warning = list[Stream]()
         for node, trial in self._trials.items():
-            urgent.get(node, by_stage[trial.stage]).extend(streams.of_trial(trial, now))
+            need = near_warning if trial.nears_warning else urgent.get(node, by_stage[trial.stage])
+            need.extend(streams.of_trial(trial, now))
         needs_copies = any(self._needs_neighbours_copies(self._trials[node], now) for node in urgent)
         suspects = [node for node in urgent if self._needs_its_mirror(self._trials[node], now)]
         is_policed = np.isfinite(self._evidence.policers.copy_limits)
@@ -118,6 +123,7 @@ class Dispatcher:
         self._give([stream for stream in rest if stream.rate > 1], 1 - STEADY_SHARE, self._left * (1 - STEADY_SHARE))
         shadows = self._give_shadows(now)
         if not needs_copies:
+            self._give(near_warning, 1, self._left * (1 - STEADY_SHARE) / SEARCH_STEP ** self._trials.is_starved(now))
             self._give(by_stage[Stage.quiet], 1, min(self._left, leisure))
         beside = self._faulty_links.streams(self.avoided.switches + self.avoided.spared, now)
         self._give(beside, STEADY_SHARE, self._left / SEARCH_STEP)
@@ -129,7 +135,7 @@ class Dispatcher:
         limited = tuple(zip(racks.tolist(), caps[racks].tolist(), strict=True))
         boosts = join([self.boosts(), self._repeats(now)])
         few = now - self._evidence.policers.overrun_at < SILENT_S
-        rows = join([pick(rows, rows["runs"] > 0), self._top_ups.streams(now)])
+        rows = join([pick(rows, rows["runs"] > 0), self._top_ups.streams(now), self._slow_count.streams(now)])
         return messages.Orders(
             rows,
             self._avoided(now),

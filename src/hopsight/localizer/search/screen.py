@@ -168,6 +168,13 @@ class Screen:
         odds, way, cell, spread = _worst_test(self.tables.tests, self.tables.probes, int(node))
         return (way, cell) if max(odds, spread) > self.tables.needed else None
 
+    def odds_now(self, nodes: slice, tier: int) -> np.ndarray:
+        """By node, way and class, for either size: a test's odds, with the probes since its last loss taken off."""
+        tests, probes = self.tables.tests[nodes], np.cumsum(self.tables.probes[nodes, ..., ::-1], axis=-1)[..., ::-1]
+        return np.asarray(
+            (tests["odds"][..., tier] - SOUGHT[tier] * (probes - tests["at_probes"]).clip(0)).max(axis=-1)
+        )
+
     def is_strong(self, node: int) -> bool:
         """Whether it is well past the bar, by losses all over the switch. Boosts take a fault there within a second.
         Background and full queues seldom do: a queue takes its probes from one port or a few."""

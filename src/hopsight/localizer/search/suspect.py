@@ -95,6 +95,11 @@ class Suspect:
         return self._judged[1]
 
     @property
+    def nears_warning(self) -> bool:
+        """Whether it keeps losing a few marked probes, unlike a full queue, and lacks only more such losses."""
+        return self.stage is Stage.quiet and self.is_promising and self.wait is Wait.losses and not self.is_congested
+
+    @property
     def is_loud(self) -> bool:
         return bool(self.lead is not None and self.is_doubted and self.lead["rate"] > LOUD)
 

@@ -14,6 +14,7 @@ from hopsight.localizer.evidence.mirrors import LOSSY_SHARE
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.tuning import RECENT_S
 from hopsight.plan.rounds import BOOST, RACKS, SEGMENT, SWITCHES, segment
+from hopsight.plan.site import Site
 
 MARGIN = 1.0  # derived: in odds, about what two periods' probes earn; a test with a new loss must do without those
 MOST_SHARE = 0.2  # measured: of the baseline's large probes to racks (journal/earned-healthy.md)
@@ -59,33 +60,39 @@ class TopUps:
         odds, bar = _by_kind(best_of(odds)), self._bounds.limit.clean
         ripe = min((now - self._bounds.started_at) / self._bounds.window_s, 1)
         needed = np.minimum(bar * (2 * ripe - 1) + MARGIN, usual - MARGIN / 2) * (usual > bar * ripe)
-        self._note_covered(are_possible := self._are_possible())
-        wanted = np.flatnonzero((-needed < odds) & (odds < 0) & are_possible[..., None])
+        self._note_covered(is_possible := are_possible(self._evidence))
+        wanted = np.flatnonzero((-needed < odds) & (odds < 0) & is_possible[..., None])
         wanted = wanted[np.argsort(abs(odds.ravel()[wanted] + bar), kind="stable")]
         rates = (odds + needed).ravel()[wanted].clip(MARGIN, LOSS_COST + MARGIN) / (self._site.promise.loss * RECENT_S)
         wanted = wanted[np.cumsum(rates) <= self._most]
-        is_looped, racks, traffic = np.unravel_index(wanted, odds.shape)
-        streams = KINDS.take(is_looped)
-        streams["runs"] = rates[: len(wanted)]
-        streams["first"], streams["traffic"] = racks + is_looped * self._tors.start, traffic
-        streams["routed_home"] = is_looped & self._site.is_bundled_upwards[self._tors][racks]
-        return streams
+        return streams_for(self._site, wanted, rates[: len(wanted)])
 
-    def _note_covered(self, are_possible: np.ndarray) -> None:
+    def _note_covered(self, is_possible: np.ndarray) -> None:
         """Above its ToRs a cell has marked probes for only two switches of hundreds, all of which get many times the
         unmarked ones that they need."""
         evidence, is_covered = self._evidence, self._is_covered
         is_covered[: self._tors.start] = bool(self._site.scope.folding)
-        is_covered[self._tors] = are_possible.all(axis=0)
+        is_covered[self._tors] = is_possible.all(axis=0)
         is_covered &= evidence.can_loop & np.isinf(evidence.policers.limits[LOOPBACKS])
         is_covered &= evidence.mirrors.shares.max(axis=(1, 2)) < LOSSY_SHARE
 
-    def _are_possible(self) -> np.ndarray:
-        """By kind and rack: whether the probes would meet no policer, and their loss would be noticed."""
-        evidence, tors = self._evidence, self._tors
-        are_told = np.stack([evidence.baselines.telling > LEAST_TELLING, evidence.can_loop[tors]])
-        is_sound = self._site.scope.owned[tors] & (evidence.known.faults["rate"][tors] == 0)
-        return np.asarray(are_told & np.isinf(evidence.policers.limits[[REPLIES, LOOPBACKS], tors]) & is_sound)
+
+def are_possible(evidence: Evidence) -> np.ndarray:
+    """By kind and rack: whether more probes would meet no policer, and their loss would be noticed."""
+    tors = slice(evidence.site.fabric.first_tor, len(evidence.site.fabric))
+    are_told = np.stack([evidence.baselines.telling > LEAST_TELLING, evidence.can_loop[tors]])
+    is_sound = evidence.site.scope.owned[tors] & (evidence.known.faults["rate"][tors] == 0)
+    return np.asarray(are_told & np.isinf(evidence.policers.limits[[REPLIES, LOOPBACKS], tors]) & is_sound)
+
+
+def streams_for(site: Site, tests: np.ndarray, rates: np.ndarray) -> np.ndarray:
+    """Rows of SEGMENT. `tests` are flat indexes by kind, rack and class."""
+    first_tor = site.fabric.first_tor
+    is_looped, racks, traffic = np.unravel_index(tests, (len(KINDS), len(site.fabric) - first_tor, site.classes))
+    streams = KINDS.take(is_looped)
+    streams["runs"], streams["first"], streams["traffic"] = rates, racks + is_looped * first_tor, traffic
+    streams["routed_home"] = is_looped & site.is_bundled_upwards[first_tor + racks]
+    return streams
 
 
 def _by_kind(tests: np.ndarray) -> np.ndarray:

@@ -18,7 +18,7 @@ from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.dead_twin import weigh_as_dead, weigh_as_dead_alone
 from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.neighbours import hidden_links
-from hopsight.localizer.inference.odds import odds_against
+from hopsight.localizer.inference.odds import is_past_background, odds_against
 from hopsight.localizer.inference.outages import weigh_as_outages
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import takes_only_some_flows
@@ -74,6 +74,7 @@ from hopsight.topology.side_links import all_ports_of
 
 BEHIND_S = 0.25  # derived: a localizer that keeps up makes its passes closer together than this, if in charge
 MOST_IN_AREA = 6  # chosen: strong suspects of one pod and level that are tried at once
+QUIET_TRIAL_RATE = FULL_RATE / 3  # derived: at least, for a suspicion of quiet loss; that settles one in about 4 s
 BURST_EXCESS = 12  # measured: the screen's odds beyond its bar; a boost that meets an outage gives 16 to 26
 WORSE_FOR_LARGE = 3  # chosen: times the loss of small probes; bit errors take 5 to 25 times as many
 
@@ -89,6 +90,7 @@ class Trials(dict[int, Trial]):
         self._evidence, self._screen, self._site = evidence, screen, evidence.site
         self._cleared_at = np.full((self._site.nodes, len(SOUGHT)), -np.inf)
         self.doubted_at = np.full(self._site.nodes, -np.inf)  # when it last had losses that may be its own
+        self.quietly_lost_at = self.doubted_at.copy()  # the same for so few that they can be due only a warning
         self._had_queue: set[int] = set()  # everyday congestion makes weak suspects of these again and again
         self._blocked = 0  # links
         self._forgotten: set[int] = set()  # the ports of blocked links, once the screen has been told of them
@@ -178,11 +180,7 @@ class Trials(dict[int, Trial]):
     def leisure_rate(self, now: float) -> float:
         """The marked probes for each need that is in no hurry."""
         for_fleet = self.budget.quiet_rate / SEARCH_STEP ** self.is_starved(now)
-        if self._site.scope.share == 1:
-            return for_fleet
-        # A cell whose quiet suspects do lose probes may have more than its share.
-        losing = sum(t.stage is Stage.quiet and t.is_promising and not t.is_congested for t in self.values())
-        return max(min(for_fleet * self._site.scope.share + FULL_RATE * losing, for_fleet), 2 * WATCH_RATE)
+        return max(for_fleet * self._site.scope.share, 2 * WATCH_RATE)
 
     def count_afresh(self, trial: Trial, now: float) -> None:
         evidence, node = self._evidence, trial.node
@@ -247,8 +245,8 @@ class Trials(dict[int, Trial]):
                 way = BOUNCE if side_of(graph, far_port) == UPPER else DOWN
                 self._suspect(int(graph.owner[far_port]), Aim(way, trial.aim.cell | PINNED, far_port), now)
         self._open_louder(now)
-        room = int(min(self.leisure_rate(now), rates.marked / 2) / WATCH_RATE) - sum(
-            t.stage is Stage.quiet for t in self.values()
+        room = int(min(self.leisure_rate(now), rates.marked / 2) / QUIET_TRIAL_RATE + 1) - sum(
+            t.stage is Stage.quiet and not t.nears_warning for t in self.values()
         )
         room *= self.opens_weak and not self.is_overloaded(now)
         for node, way, cell in self._own_suspects(QUIETER, now - ACTIVE_S) if room > 0 else ():
@@ -265,7 +263,7 @@ class Trials(dict[int, Trial]):
         for node, way, cell in self._own_suspects(LOUDER, now - 1):
             found = self._screen.tables.suspicions[node, LOUDER]
             is_quiet = node in self and self[node].stage is Stage.quiet and self[node].is_promising and not is_starved
-            if is_quiet and found["excess"] < 2 * CLEAR_ODDS:
+            if is_quiet and found["excess"] < 2 * self._screen.tables.needed:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
             is_loud = found["loss"] > LOUD  # so it needs few probes
             is_loud |= marked < WATCH_RATE and self._screen.is_strong(node)  # so few probes show no other loss
@@ -352,6 +350,8 @@ class Trials(dict[int, Trial]):
         trial.is_explained = trial.is_doubted and is_explained(evidence.known, weighing)
         if trial.is_doubted and not (is_harmless or trial.is_explained) and now - trial.lost_at < ACTIVE_S:
             self.doubted_at[node] = now
+        elif trial.is_doubted and not trial.is_explained and trial.fault is None and is_past_background(weighing):
+            self.quietly_lost_at[node] = trial.lost_at
         if trial.stage is not Stage.followed:
             trial.aim = self.aim_for(weighing)
         if trial.stage is Stage.lingering or (trial.stage is Stage.quiet and weighing.fault["rate"] > SOUGHT[LOUDER]):
