@@ -23,6 +23,7 @@ At 1,200 switches 21 of 24 new faults then had their warning in 60 s, where 7 ha
 | ... and the slow count; a third of a suspect's rate for each place; a count is not restarted for a weak sign of louder loss | 23; ToRs 15 | 21; ToRs 13 |
 
 The last three were not measured apart. A quiet fabric now sends about 250,000 more unmarked probes a second there, which is 8%. The slow count is off once the fleet's paths lose a third of what is sought.
+On `tenth-production`, simulated with seed 83900301, old and new both passed, and probes and copies each rose by 0.4%.
 
 **Not tried:** a lower bar for marked trials. By arithmetic, 2.4 less in odds takes ten times the false suspects, at 37,000 marked probes each. Nor may the screen's odds count towards the proof, since hosts and queues can cause them.
 
