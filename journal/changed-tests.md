@@ -358,3 +358,13 @@ Not yet read by a second person. The same person changed the product and these.
 | `checks/notices.py` | it accepts `host_port_silent` for a firewall under one ToR of a pair; `last_hop_loss` at a faulty ToR's partner; and `ambiguous_loss` at an unlisted faulty switch's twin. Each notice's words list that cause |
 | `answers/draw.py` | loss of only 1,490-byte packets on their way up is no longer due an alert: no probe is so large there, as the manual says. The draws are the same |
 The audit's `a_critical_alert_reaches_the_pager` counted only pages from 2 s before an alert was seen in the feed. It now counts them from when the alert was decided, since [an unconfirmed page](without-the-ledger.md) comes before the feed has it.
+
+## What an alert has named
+
+Not yet read by a second person.
+
+| test | change |
+| --- | --- |
+| `test_rate`, probes that were counted while the copies were lost | it demanded an interval that holds 3%, on a draw in which the bench drops 27 of 1,488 probes. The exact interval of that ends at 2.6%, and it passed because a fifth of the probes went uncounted. It now demands the bench's own counts, to within 5%, and fails on the old code |
+| `test_links_beside`, losses whose link no copy shows | it called `Events.keeps_to_link`, which is gone. It now asks `weigh_in_place`, with the same two verdicts. Half of the losses lack their link, where all did: with none on the link there is nothing to weigh |
+| `test_relapses`, a node that was paused | one more assertion, of the page's rate |

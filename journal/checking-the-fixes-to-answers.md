@@ -47,6 +47,6 @@ The hand-made views of `test_host` and `test_views` now have traffic on their li
 ## Left
 
 - A name with any domain means the one host that has its first part. So an inventory that lists `gpu01.bmc.example` and not the server gives the server that row's labels. By reading.
-- The page for a relapse repeats the alert's earlier rate.
+- The page for a relapse gives the rate of the probes since then, but repeats the earlier rates if its alert has several parts.
 - `preflight` exits 0 with ports untested, and `between` whatever its verdict.
 - Not tried: `plan`, a drain with a real Prometheus, ECN on a queue, the lab's form in a browser, and UI10 and UI11 beyond their own tests. For a topology from `ebbdb235`, today's was used without its new tables.

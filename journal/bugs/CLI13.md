@@ -15,3 +15,6 @@
 **One cause is mended.** The loopbacks that were to clear the ToR's sound uplink included those that had come in by the bad one, and died there (`located._are_replies_alone`). This has no test of its own. With it, 1% joined the alert in time on three seeds of four, and 0.2% on none of four.
 
 **Tried since.** 4,000 marked routed probes a second to such a rack ([the patch](../patches/probes-beside-a-loud-uplink.patch)). 1% was in time in six runs of six, and 0.2% in none of eight. The trial's count begins again every half second, and the link's losses teach a false limit on the hosts' replies. It was not tried on other scenarios, and so not kept.
+
+**Two more causes are mended.** The screen did suspect the ToR, but the link was proved again within half a second, which ended the suspicion. It now gets 3 s of the suspected probes.
+And the second fault's losses on the link were left out while its probes there were counted, so 0.2% read as 0.09% and never paged. The test passes, but that is partly luck: on three unused seeds 0.2% was in time once.

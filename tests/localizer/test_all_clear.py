@@ -392,3 +392,20 @@ def test_but_outages_that_take_routed_probes_again_end_it_beside_such_a_policer(
     bench.drop(TOR, 0.02, behind="leaf-*", shape="whole")
     bench.probe(routes, seconds=2, rate=20_000)
     assert trial.spell.seconds < 3
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_loss_that_is_only_just_due_a_warning_ends_its_clean_spell(new_bench, monkeypatch, goes_on):
+    bench = new_bench(searching=True)
+    routes = bench.loopbacks(LEAF) + bench.loopbacks("leaf-3-1")
+    trial = proved(bench, LEAF, routes, 0.01, behind="spine-*")
+    bench.probe(routes, 6, rate=4000)
+    trial.fault["rate"], trial.faults[0].clean = 8e-5, 0.0
+    bench.watch.trials.count_afresh(trial, bench.now)
+    monkeypatch.setattr(bench, "_dropped", lambda drop, runs, run: (np.arange(run)[None] == 3) & goes_on)
+    for _ in range(32):  # one of 15,000 each time
+        bench.probe(routes, 0.5, rate=59_900, run=48)
+        bench.drop(LEAF, 1, behind="spine-*")
+        bench.send(bench.loopbacks(LEAF), 1)
+        bench.drops.clear()
+    assert (trial.spell.seconds < 16) == goes_on

@@ -158,3 +158,20 @@ def test_a_rate_that_rises_only_since_large_probes_are_now_sent_does_not_page(be
         bench.probe(routes, 1, large=large)
         parts.append(Events(bench.evidence).of(bench.verdict("tor-1-1"), Aim(graph.DOWN, 0), bench.now))
     assert alert_of({0: parts[0], 12: parts[1]}).last.grew is None, "it pages again"
+
+
+@pytest.mark.parametrize(("began_s", "grew"), [(0, None), (2, "loss")])
+def test_a_higher_rate_pages_only_if_the_table_shows_that_it_began_after_the_page(bench, began_s, grew):
+    """The first rate had left out the runs that were lost whole."""
+    routes, pages, paged_at = bench.to_hosts("tor-1-1"), Pages(), bench.now + 1
+    for rate, seconds in ((0.004, began_s), (0.2, 2)):
+        bench.drops.clear()
+        bench.drop("tor-1-1", rate, behind="leaf-*")
+        bench.probe(routes, seconds, rate=8000)
+    events, proof = Events(bench.evidence), bench.verdict("tor-1-1")
+    said = AlertEvent(switch="tor-1-1", seq=1, state="firing", at=0, **part(0.004).part_fields())
+    pages.note_closed(said.switch)
+    pages.note(said, paged_at)
+    paged_for = events.findings(proof, bench.now).rate.share_before(pages.paged_at(said.switch))
+    event = events.of(proof, Aim(graph.DOWN, 0), bench.now)
+    assert pages.numbered(event, said, bench.now, paged_for=paged_for).grew == grew

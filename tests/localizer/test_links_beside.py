@@ -5,12 +5,14 @@ import pytest
 from hopsight.base.records import Wait
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.places import BY_ALL, ENTERING, LEAVING
+from hopsight.localizer.experiment.standing import weigh_in_place
 from hopsight.localizer.inference.beside import may_be_wider
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.proof import check
 from hopsight.localizer.inference.several_links import narrowed, one_link_of
-from hopsight.localizer.inference.weigh import weigh
+from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.inference.work import allowance
+from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Aim
 from hopsight.topology.graph import DOWN, LOWER, NONE, UPPER, port_towards, ports_of
 
@@ -61,13 +63,46 @@ def test_two_lossy_links_are_told_apart_unless_they_are_all_of_one_chip(bench, s
 def test_losses_whose_link_no_copy_shows_do_not_widen_a_links_alert(bench) -> None:
     bench.drop(TOR, 0.005, behind="leaf-3-0")
     bench.probe(bench.to_hosts(TOR))
-    events, proof = Events(bench.evidence), bench.verdict(TOR)
-    said = events.of(proof, Aim(DOWN, 0), bench.now)
-    proof.rows["path"]["ports"][..., ENTERING] = NONE
-    assert events.keeps_to_link(proof, said)
+    link, wide = followed(bench, TOR), as_whole_switch(bench, TOR)
+    wide.rows["path"]["ports"][::2, :, ENTERING] = NONE
+    assert place_kept(bench, link, wide).fault["port"] == link.port
     bench.drop(TOR, 0.005, behind="leaf-3-1")
     bench.probe(bench.to_hosts(TOR), 0.5)
-    assert not events.keeps_to_link(proof, said)
+    assert place_kept(bench, link, wide) is None
+
+
+def followed(bench, switch: str) -> Followed:
+    proof = bench.verdict(switch)
+    return Followed(proof.fault, Aim(DOWN, 0), proof, took_several_links=proof.shape.takes_several_links)
+
+
+def as_whole_switch(bench, switch: str) -> Weighing:
+    known, whole = bench.evidence.known, bench.verdict(switch).fault
+    whole["place"], whole["slot"], whole["port"] = known.places.first[whole["node"]], BY_ALL, NONE
+    return weigh(known, whole, bench.rows_near(switch))
+
+
+def place_kept(bench, first: Followed, best: Weighing, since: int = 0) -> Weighing | None:
+    rows = bench.rows_near(bench.site.name_of(first.fault["node"]), since)
+    return weigh_in_place(bench.evidence, [first], best, rows, allowance(), bench.now)
+
+
+@pytest.mark.parametrize("is_mended", [False, True])
+def test_a_chip_gives_way_to_one_of_its_links_only_once_the_others_are_spared(bench, is_mended: bool) -> None:
+    graph, evidence, node = bench.site.graph, bench.evidence, bench.number[SPINE]
+    ports = [port for port in ports_of(graph, node, LOWER) if graph.chip[port] == 0]
+    leaves = [bench.site.name_of(graph.peer[port]) for port in ports]
+    for leaf in leaves:
+        bench.drop(SPINE, 0.01, behind=leaf)
+    bench.probe(bench.loopbacks("spine-0-*"))
+    chip, first_row, bench.drops = followed(bench, SPINE), evidence.log.end, bench.drops[:1]
+    evidence.places.forget(node)
+    evidence.history.counted_since[node] = bench.now
+    bench.probe(bench.loopbacks("spine-0-*") if is_mended else bench.loopbacks(SPINE, leaves[0]), 11, 12_000)
+    link = best_weighing(evidence.known, node, bench.rows_near(SPINE, first_row))
+    link = weigh(evidence.known, narrowed(evidence.known, link.fault, ports[0], ENTERING), link.rows)
+    kept = place_kept(bench, chip, link, first_row)
+    assert kept is None if is_mended else kept.fault["place"] == chip.fault["place"]
 
 
 @pytest.mark.parametrize("has_own_loss", [False, True])

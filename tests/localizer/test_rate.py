@@ -1,9 +1,11 @@
 """An alert's rate sets losses against the very probes that suffered them, and its interval holds the true loss."""
 
+import numpy as np
 import pytest
 
 from hopsight.base.records import Loss
 from hopsight.localizer.events import Events
+from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.search.trial import Aim
 from hopsight.topology.graph import DOWN
 
@@ -65,17 +67,44 @@ def test_it_is_no_wider_than_chance_makes_it_where_every_loss_was_weighed(bench)
     assert loss.low < 0.005 < loss.high < 2 * loss.low
 
 
-def test_probes_that_were_counted_while_the_copies_before_the_fault_were_lost_do_not_thin_its_rate(bench):
+def test_probes_that_were_counted_while_the_copies_before_the_fault_were_lost_do_not_thin_its_rate(bench, monkeypatch):
     """The copies went to analyzers that had failed. The fault is proved just after they move to another."""
     below = bench.loopbacks("leaf-*-0")
     turning = [[*route[:3], spine, route[0]] for route in below for spine in (SPINE, "spine-0-1")]
     bench.drop(LEAF, 0.03, ahead=SPINE, eats_copy=True)
     bench.missing = dict.fromkeys([SPINE, LEAF, "tor-*"], 1.0)
     bench.probe(bench.loopbacks(LEAF, SPINE), rate=12_000)
-    bench.missing = {}
+    bench.missing, draws, draw = {}, [], bench._dropped
+    monkeypatch.setattr(bench, "_dropped", lambda *how: draws.append(draw(*how)) or draws[-1])
     bench.probe(turning + below, seconds=0.5)
-    loss = told(bench, LEAF)
-    assert loss.estimate > 0.03 / 4 and loss.low < 0.03 < loss.high
+    loss, is_dropped = told(bench, LEAF), np.concatenate(draws)
+    assert loss.of == pytest.approx(is_dropped.size, rel=0.05)
+    assert loss.estimate == pytest.approx(is_dropped.mean(), rel=0.05) and loss.low < is_dropped.mean() < loss.high
+
+
+def test_nor_does_a_gap_that_is_over_keep_later_probes_from_being_counted(bench):
+    """Only loopbacks measure a leaf's mirror, and no large one has passed it since the gap."""
+    bench.probe(bench.loopbacks("tor-3-3"), 0.5, large=True)
+    bench.missing = {"leaf-*": 1.0}
+    bench.probe(bench.loopbacks("tor-3-3"), 0.125, large=True)
+    bench.missing = {}
+    bench.probe(bench.loopbacks("leaf-3-*"), 4, rate=4000)
+    bench.drop("tor-3-3", 0.02, behind="leaf-*", eats_copy=True)
+    bench.probe(bench.to_hosts("tor-3-*"), 2, large=True)
+    assert told(bench, "tor-3-3").estimate == pytest.approx(0.02, rel=0.25)
+
+
+def test_losses_that_its_own_earlier_proof_explained_stay_its_own(bench):
+    """A later proof may read far lower, as when it has counted small probes against bit errors."""
+    bench.drop(SPINE, 0.3, behind="border-*")
+    bench.probe(bench.loopbacks("spine-0-*"), 1)
+    proof = bench.verdict(SPINE)
+    bench.evidence.known.set(bench.number[SPINE], proof.fault)
+    bench.probe(bench.loopbacks("spine-0-*"), 2)
+    proof.fault["rate"] = 0.06
+    bench.evidence.known.set(bench.number[SPINE], proof.fault)
+    rate = Findings(bench.evidence, proof.fault, bench.now).rate_since(bench.now - 1)
+    assert rate and rate.loss.estimate == pytest.approx(0.3, rel=0.25)
 
 
 def test_losses_that_are_told_late_and_by_themselves_are_no_sudden_rise(bench):

@@ -171,6 +171,14 @@ def test_a_rate_that_was_far_too_high_is_put_right_in_ten_seconds(new_bench, mos
         assert 0.001 / 4 < desk.ledger.latest_alerts()[TOR].loss.estimate < 4 * 0.001
 
 
+def test_the_probes_behind_a_rate_that_was_taken_back_do_not_raise_it_again(new_bench) -> None:
+    for seed in range(8):
+        desk = paged(new_bench(searching=True, seed=seed), 2000)
+        desk.run(10)
+        rates = [event.loss.estimate for _, event in desk.ledger.alerts]
+        assert all(later < 2 * rate for rate, later in pairwise(rates)), (seed, rates)
+
+
 def warned(bench) -> Desk:
     """For a ToR that has lost 0.05% until then."""
     desk = Desk(bench, most=5000)

@@ -3,10 +3,11 @@
 import numpy as np
 import pytest
 
-from hopsight.base.records import AlertEvent, Part, Wait
+from hopsight.base.records import AlertEvent, Loss, Part, Wait
 from hopsight.cli import display
 from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.events import Events
+from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.inference import proof
 from hopsight.localizer.search.trial import Aim, Stage, Trial
@@ -145,3 +146,52 @@ def test_an_east_west_fault_is_not_said_to_go_down_for_what_one_neighbour_eats(b
     bench.drop(TOR, 0.05, behind=LEAF, eats_copy=True)
     bench.probe(routes, 1)
     assert Findings(bench.evidence, fault, bench.now).fields()["direction"] != "down"
+
+
+def whole_switch(bench, switch: str, rate: float) -> np.void:
+    return Events(bench.evidence).read_signature(
+        bench.number[switch], Part(kind="loss", loss=Loss.measured(9, 9 / rate))
+    )[0]
+
+
+def test_what_a_neighbours_mended_fault_lost_gives_no_detail(bench) -> None:
+    """It took large probes on their way to the switch, and left the same copies as the switch's own fault does."""
+    spine, known = "spine-1-0", bench.evidence.known
+    bench.drop(LEAF, 0.0035, behind=spine, large_only=True, eats_copy=True)
+    known.set(bench.number[spine], whole_switch(bench, spine, 0.0035))
+    for seconds in (4, 1):
+        for _ in bench.rounds(seconds):
+            for large in (False, True):
+                bench.send(bench.loopbacks(LEAF), 200, large=large)
+        bench.drops.clear()
+        known.set(bench.number[spine], None)
+    fault = whole_switch(bench, LEAF, 0.001)
+    fault["mode"] = EATEN
+    assert not Findings(bench.evidence, fault, bench.now).of["size"].shown
+
+
+@pytest.mark.parametrize("is_own", [False, True])
+def test_loss_beyond_a_missing_copy_does_not_belie_a_direction_that_loopbacks_bear_out(bench, is_own: bool) -> None:
+    border = "border-0"
+    bench.drop(border, 0.001, ahead="prober-*")
+    bench.drop(border, 0.002 * is_own, behind="prober-*")
+    bench.drop("leaf-2-*", 1, behind="spine-*", eats_copy=True)
+    bench.missing["spine-*"] = 0.1
+    for _ in bench.rounds(2):
+        bench.send(bench.loopbacks(border, "leaf-[01]-*"), 100)
+        bench.send(bench.to_hosts(border), 1000, run=1)
+    findings = Findings(bench.evidence, whole_switch(bench, border, 0.001), bench.now)
+    assert findings.belies(Part(kind="loss", direction="up")) == is_own
+
+
+def test_a_fault_that_was_proved_east_west_is_not_said_to_go_up_for_what_neighbours_lost_before(bench) -> None:
+    spine, leaves = "spine-0-0", [f"leaf-{pod}-0" for pod in range(4)]
+    crossings = [["border-0", spine, one, spine, other, spine, "border-1"] for one in leaves for other in leaves[:2]]
+    bench.drop(spine, 0.002, behind="leaf-*", ahead="leaf-*", eats_copy=True)
+    bench.drop(spine, 0.002, behind="leaf-[01]-0", ahead="border-*", eats_copy=True)
+    bench.probe(crossings + bench.loopbacks("spine-0-1"), seconds=2)
+    first_row, bench.drops = bench.evidence.log.end, bench.drops[:1]
+    bench.evidence.places.forget(bench.number[spine])
+    bench.probe(crossings + bench.loopbacks("spine-0-1"), seconds=1)
+    event = Events(bench.evidence).of(bench.verdict(spine, since=first_row), Aim(DOWN, 0), bench.now)
+    assert event.direction != "up"

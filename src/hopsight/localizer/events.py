@@ -31,7 +31,6 @@ from hopsight.localizer.evidence.places import (
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.experiment.findings import DETAILS, Findings
 from hopsight.localizer.inference import either
-from hopsight.localizer.inference.beside import loses_alone
 from hopsight.localizer.inference.elsewhere import ports_of_part
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
@@ -247,14 +246,6 @@ class Events:
         slot, hop = proof.fault["slot"], proof.rows[-1]["path"][proof.hops[-1]]
         return int(self._site.graph.chip[hop["ports"][slot & 1]]) if BY_CHIP <= slot < BY_PORT else None
 
-    def keeps_to_chip(self, proof: Proof, chip: int) -> bool:
-        """Whether it leans towards that line chip, or all its surest losses met it. Where no probe crosses the other
-        chips, a whole side of the switch fits those as well, and shows nothing of them."""
-        ports = proof.rows["path"][np.arange(len(proof.rows)), proof.hops]["ports"]
-        is_on = (ports != NONE) & (self._site.graph.chip[ports] == chip)
-        is_vague = proof.fault["slot"] < BY_CHIP and not np.isinf(proof.fault["precise"])
-        return chip == self.chip_of(proof) or bool(is_vague and is_on.all(axis=0).any())
-
     def of_whole_switch(self, event: AlertEvent, node: int) -> AlertEvent:
         """For a fault beside another, unless both are shown to be links. The alert may leave out neither."""
         whole: dict = dict.fromkeys(("peer", "interface", "chip")) | {"bundle": [], "peer_interfaces": []}
@@ -377,20 +368,6 @@ class Events:
         if (is_loopback & ~listed["is_on_dead_link"].astype(bool)).any():
             lines.append(f"Policers of IP-in-IP: they fit {worse}")
         return [*lines, "Background loss: this is far more than a sound switch loses"]
-
-    def keeps_to_link(self, proof: Proof, said: AlertEvent) -> bool:
-        """Whether none of a wider fault's surest losses is off the link that the alert names. While that link gets
-        most of the probes, a wider fault fits them as well, and shows nothing of the other links. Nor does a loss on
-        the link to a neighbour that is known to lose about as much."""
-        link, _ = self.read_signature(int(proof.fault["node"]), said)
-        hops, stage = proof.rows["path"][np.arange(len(proof.rows)), proof.hops], int(link["slot"]) & 1
-        is_on, is_unknown = (hops["ports"] == link["port"]).any(axis=1), hops["ports"][:, stage] == NONE
-        rates, peers = self._evidence.known.faults["rate"], self._site.graph.peer[hops["ports"][:, stage]]
-        is_unknown |= (peers < len(rates)) & (WIDE_MARGIN * rates[peers.clip(max=len(rates) - 1)] > proof.fault["rate"])
-        is_widened = np.isinf(proof.fault["precise"])  # by what its other links showed
-        if link["port"] == NONE or is_widened or not (is_on | is_unknown).all():
-            return False
-        return bool(is_on.mean() > 0.5) or loses_alone(self._evidence, link, proof.at)
 
     def kind(self, proof: Proof, silent_since: float, now: float) -> Kind:
         """A switch is down if it has passed and copied nothing since then."""

@@ -63,6 +63,9 @@ class Pages:
         for table in (self._said, self._paged_at, self._former):
             table.pop(switch, None)
 
+    def paged_at(self, switch: str) -> float:
+        return self._paged_at.get(switch, -math.inf)
+
     def numbered(
         self,
         event: AlertEvent,
@@ -71,6 +74,7 @@ class Pages:
         is_belied: bool = False,
         was_random: bool = False,
         was_lost: bool = False,
+        paged_for: float = 0.0,
     ) -> AlertEvent:
         """The event with its `page`, `grew` and `paged_loss`.
 
@@ -78,11 +82,14 @@ class Pages:
         by lost probes that it says are spared, and not just after a page, while those are still being worked out.
         The fault `was_random` if repeats had ruled out a black hole. Its damage `was_lost` if the first page had
         counted such probes as lost, or if switches drop them all, as they do frames with bit errors.
+        `paged_for` is what the fault's table now shows it to have been losing when it last paged. A first rate can be
+        far lower: its count may have begun before the fault, or have left out the runs that were lost whole.
         """
         aliases = ["blackhole"] * (not was_random) + ["corruption"] * was_lost
         known = [part for part, at in self._former.get(event.switch, ()) if now - at < QUIET_S] if said else []
         known = [self._renamed(event.switch, part) for part in known + (said.all_parts if said else [])]
-        is_new = now - self._paged_at.get(event.switch, -math.inf) < SETTLING_S
+        known = [_read_again(part, paged_for) for part in known]
+        is_new = now - self.paged_at(event.switch) < SETTLING_S
         is_second = said is not None and len(event.all_parts) > len(said.all_parts)
         parts, found = [], list[Growth | None]()
         for part in event.all_parts:
@@ -100,6 +107,10 @@ class Pages:
         page = 1 if not said else max(said.page, 1) + 1 if grew else said.page
         numbers = {"page": page, "grew": grew, "paged_loss": parts[0].paged_loss, "parts": parts if event.parts else []}
         return event.model_copy(update=numbers)
+
+
+def _read_again(part: Part, paged_for: float) -> Part:
+    return part.model_copy(update={"paged_loss": max(part.paged_loss or part.share_lost, paged_for)})
 
 
 def _paged_loss(old: Part, new: Part) -> float:

@@ -79,6 +79,12 @@ class Parts:
         """Whether the alert lists a part that it should no longer."""
         return len(said.parts) > len(self._others(trial, said, now)) + 1
 
+    def has_link_to_list(self, trial: Trial, said: AlertEvent, now: float) -> bool:
+        """Whether a link has just been proved beside the weighed fault, and its table lets the alert name it."""
+        told = {self._events.port_of(trial.node, part) for part in said.all_parts}
+        untold = (link for link in trial.links.values() if link.port not in told and now - link.proved_at < ACTIVE_S)
+        return any(self._part_for(trial, link, now) for link in untold)
+
     def joined(self, trial: Trial, event: AlertEvent, said: AlertEvent | None, now: float) -> AlertEvent:
         """An event about the trial's fault, with the alert's other parts added, and all that is to be followed.
         Several lossy links, beside which none has been spared, are told as their switch."""
@@ -88,13 +94,8 @@ class Parts:
         own = Part(**event.part_fields())
         parts = [own, *(part for part in (self._others(trial, said, now) if said else ()) if part.place != own.place)]
         for link in trial.faults:
-            if (
-                link.proof
-                and self._is_to_be_listed(trial, link)
-                and all(self._events.port_of(trial.node, p) != link.port for p in parts)
-            ):
-                part = Part(**self._events.of(link.proof, link.aim, now).part_fields())
-                parts += [part] * (not part.may_be_whole_switch)
+            if all(self._events.port_of(trial.node, part) != link.port for part in parts):
+                parts += filter(None, [self._part_for(trial, link, now)])
         if len(parts) > 1 and all(part.may_be_whole_switch for part in parts):
             return self._events.of_whole_switch(event, trial.node).model_copy(update={"parts": []})
         if len(parts) == 1:
@@ -119,11 +120,14 @@ class Parts:
         stored = [self._events.to_store(followed) for followed in unended] if len(unended) > 1 else []
         return {"open_faults": stored, "signature_missed": trial.faults[0].large_missed}
 
-    def _is_to_be_listed(self, trial: Trial, link: Followed) -> bool:
-        """Whether it is a bad link beside a quieter fault of the whole switch."""
+    def _part_for(self, trial: Trial, link: Followed, now: float) -> Part | None:
+        """If it is a bad link beside a quieter fault of the whole switch."""
+        if not (link.proof and link.widens_alert and self._events.cost_of_link(link.fault, trial.weighed_at)):
+            return None
         if link.is_part and _is_explained(link, trial):
-            return False  # it is just being dropped
-        return link.widens_alert and bool(self._events.cost_of_link(link.fault, trial.weighed_at))
+            return None  # it is just being dropped
+        part = Part(**self._events.of(link.proof, link.aim, now).part_fields())
+        return None if part.may_be_whole_switch else part
 
     def _others(self, trial: Trial, said: AlertEvent, now: float) -> list[Part]:
         ports = {port for port, link in trial.links.items() if not (link.is_over(now) or _is_explained(link, trial))}

@@ -45,6 +45,7 @@ def test_a_node_that_was_paused_while_the_part_was_clean_withdraws_the_pass_too(
     look_at_loss(30)
     assert codec.decode_model(VerifyReport, results["a1"]).verdict == "unknown"
     assert [page.grew for page in pages] == ["relapse"]
+    assert pages[0].loss.estimate == pytest.approx(0.01) != fired.loss.estimate
 
 
 @pytest.mark.cluster

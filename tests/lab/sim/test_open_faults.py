@@ -65,3 +65,14 @@ def test_full_queues_neither_hide_a_black_hole_nor_hold_its_alert_open(lasts: di
     run.run(lambda _, picture: spells.append(picture.clean_s.get(TOR, 0.0)), until=30)
     assert run.ledger.latest_alerts()[TOR].peer == "leaf-0-0"
     assert max(spells) > 15 if lasts else max(spells) < 10
+
+
+def test_a_loud_link_is_listed_beside_an_earlier_black_hole_and_pages() -> None:
+    """Its far end then dies, so that the black hole would take many seconds to prove again."""
+    black_hole = {"at": 0, "kind": "blackhole", "switch": TOR, "rate": 0.01, "direction": "down", "stage": "egress"}
+    link = {"at": 6, "kind": "loss", "switch": TOR, "peer": "leaf-0-0", "rate": 0.3, "direction": "down"}
+    run = simulation(83300001, 12, black_hole, link, {"at": 8.5, "kind": "switch_down", "switch": "leaf-0-0"})
+    run.run(until=12)
+    told = [event for _, event in run.ledger.alerts if event.switch == TOR]
+    assert all(None in [part.peer for part in event.all_parts] for event in told), "the black hole has left the alert"
+    assert [[part.peer for part in event.parts] for event in told if event.grew] == [[None, "leaf-0-0"]]

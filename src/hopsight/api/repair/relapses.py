@@ -4,12 +4,12 @@ The alert never closed, so the localizer has no news to tell. But whoever saw th
 """
 
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from hopsight.api.repair.verify_doubts import CLEAN_S
 from hopsight.api.repair.verify_schema import VerifyReport
 from hopsight.api.tracker import Tracker
-from hopsight.base.records import Tally
+from hopsight.base.records import Loss, Tally
 from hopsight.ledger import codec
 from hopsight.ledger.alerts.state import Alert
 from hopsight.ledger.client import Ledger
@@ -26,9 +26,13 @@ class LossySpell:
     total: Tally  # of those probes, at the last look
     lossy_looks: int = 0
     due_at_look: int = LEAST_LOSSY_LOOKS
+    lately: Tally = field(default_factory=Tally)  # since the passes were last read
 
     def look(self, total: Tally) -> None:
-        self.lossy_looks += 0 < total.lost - self.total.lost <= total.of - self.total.of
+        lost, of = total.lost - self.total.lost, total.of - self.total.of
+        if 0 <= lost <= of:  # or else they are another localizer's
+            self.lossy_looks += lost > 0
+            self.lately = Tally(self.lately.lost + lost, self.lately.of + of)
         self.total = total
 
 
@@ -51,10 +55,10 @@ class Relapses:
             return
         reports = [codec.decode_model(VerifyReport, result) for result in verifications.results(self._ledger.etcd)]
         for name, spell in due.items():
-            if self._handle(alerts.last[name], reports, alerts.lineage.current.id):
-                spell.due_at_look = spell.lossy_looks + LOSSY_LOOKS_APART
+            if self._handle(alerts.last[name], reports, alerts.lineage.current.id, spell.lately):
+                spell.due_at_look, spell.lately = spell.lossy_looks + LOSSY_LOOKS_APART, Tally()
 
-    def _handle(self, alert: Alert, reports: list[VerifyReport], generation: int) -> bool:
+    def _handle(self, alert: Alert, reports: list[VerifyReport], generation: int, lately: Tally) -> bool:
         """False if the ledger has refused the page for now, as it does while the switch is in maintenance."""
         switch = alert.fired.switch
         passes = [report for report in reports if report.open_alerts.get(switch, 0) >= alert.fired.seq]
@@ -66,5 +70,7 @@ class Relapses:
         if all(report.open_alerts[switch] < alert.raised.seq for report in passes):
             return True
         claim, update = alert.claim, {"seq": alert.last.seq + 1, "state": "updated", "at": time.time()}
+        if claim.loss and not claim.parts:  # of several parts, the probes do not say which they follow
+            update |= {"loss": Loss.measured(*lately), "arms": [arm for arm in claim.arms if arm.compares != "rate"]}
         event = claim.model_copy(update=update | {"page": max(claim.page, 1) + 1, "grew": "relapse"})
         return self._ledger.append_alert(event, generation, is_rise=True) is True

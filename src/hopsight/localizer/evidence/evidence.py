@@ -64,7 +64,7 @@ class Evidence:
         self.known = Known.of(site, self.places, self.links, self.mirrors.shares)
         self.flows, self.history = Flows(self.known), History(self.places, self.mirrors.tallies)
         self.lacks_links = False  # the fleet has new ones, and the losses beside those are left out
-        self.passages = Passages(self.places, self.mirrors)
+        self.passages = Passages(self.known)
         # Marked probes for silent hosts that were last seen just above their ToR. They are not weighed, only listed.
         self.short_of_tor = LossLog(ROWS_KEPT // 32)
         self.unweighed = LossLog(ROWS_KEPT // 32)  # marked losses that may lie far beyond their last copies
@@ -110,7 +110,7 @@ class Evidence:
         self.mirrors.add(look.tallies, sent_at)
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
         shares, sent_by, are_policed = self.mirrors.shares, sent_at + look.seconds, self.policers.limit_any_mirror
-        self.passages.add(look.crossings, sent_by, now)
+        self.passages.add(look.crossings, look.tallies, sent_by, now)
         losses = self.gaps.name(self._uplinks.name(look.losses, self.can_loop, now), self.can_loop, now)
         losses = self.members.name(self.full_size.name(losses, now), now)
         rows = observe(site.graph, site.fabric.egress, shares, shares, losses, now, sent_by, are_policed)

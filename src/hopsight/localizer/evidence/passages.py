@@ -6,16 +6,21 @@ time can be set against the very probes that suffered them.
 
 import numpy as np
 
-from hopsight.base.jit import inner, kernel, signed
-from hopsight.cluster.messages import LARGE
+from hopsight.base.jit import hot, inner, kernel, signed
+from hopsight.cluster.messages import DUE, FOR_LARGE, LARGE, MISSED, PINNED, TALLIES, VOUCHED
+from hopsight.localizer.evidence.known import Known
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, LossLog
-from hopsight.localizer.evidence.mirrors import ANY_COPY, Mirrors
-from hopsight.localizer.evidence.places import ENTERING, Places
+from hopsight.localizer.evidence.mirrors import ANY_COPY
+from hopsight.localizer.evidence.places import ENTERING
+from hopsight.localizer.tuning import PRIOR_COUNT
 from hopsight.topology.graph import NONE, side_of
 
 ROWS_KEPT = 1 << 19  # measured: a quarter of these last a busy cell 10 s
 # `port` is NONE where the analyzer did not count by port. `in_view` is the share of the probes whose loss the copies
 # would have placed at this switch, for a fault that copies what it drops (SHOWN) and for one that does not (EATEN).
+# `known_rate` is that of the switch's proved fault at the time, and `far_rate` that of the neighbour's at the port.
+# `link` is the State of the port's link, for loopbacks.
 PASSAGE = np.dtype(
     [
         ("at", "f8"),
@@ -24,22 +29,30 @@ PASSAGE = np.dtype(
         ("port", "i4"),
         ("stage", "u1"),
         ("way", "u1"),
+        ("link", "u1"),
         ("cell", "u2"),
         ("probes", "f4"),
         ("runs", "f4"),
         ("in_view", "f4", 2),
+        ("known_rate", "f4"),
+        ("far_rate", "f4"),
     ],
     align=True,
 )
 
 
 class Passages:
-    def __init__(self, places: Places, mirrors: Mirrors) -> None:
-        self._places, self._mirrors, self._log = places, mirrors, LossLog(ROWS_KEPT, PASSAGE)
+    def __init__(self, known: Known) -> None:
+        self._known, self._log = known, LossLog(ROWS_KEPT, PASSAGE)
+        # By node and size, the share of the latest copies that came. A mirror that has not been measured is taken to
+        # work. `Mirrors.shares` would not do: after a gap it reads dark until as many copies have come as were missed.
+        self._copied = (known.missing[..., ANY_COPY] < 1).astype(float)
+        self._weights = np.zeros_like(self._copied)  # scratch: that of each copy of one look
 
-    def add(self, crossings: np.ndarray, sent_by: float, now: float) -> None:
-        mirrors = self._mirrors
-        self._log.add(_of_tried(self._places, mirrors.shares, mirrors.measured_at, crossings, sent_by, now))
+    def add(self, crossings: np.ndarray, tallies: np.ndarray, sent_by: float, now: float) -> None:
+        _note_copies(tallies, self._copied, self._weights)
+        known = self._known
+        self._log.add(_of_tried(known.places, known.links, known.faults, self._copied, crossings, sent_by, now))
 
     def of(self, node: int, since: float) -> np.ndarray:
         """Those of that switch that were sent since then."""
@@ -51,25 +64,37 @@ class Passages:
         return float(self._log.since(0)["at"][0]) if self._log.first else -np.inf
 
 
-@inner
-def _share_copied(shares, measured_at, node, size):
-    """A prober knows what it sent, and a mirror that has not been measured is taken to work."""
-    is_measured = measured_at[node, size] > -np.inf or shares[node, size, ANY_COPY] == 1
-    return 1 - shares[node, size, ANY_COPY] if is_measured else 1.0
+@hot
+def _note_copies(tallies, copied, weights):
+    """A look's own copies count for most, since they are of the very probes that it tells of. Routed probes seldom
+    measure a mirror, but their large copies show that it does not leave those out."""
+    for step in (VOUCHED, DUE, MISSED):
+        for tally in tallies:
+            node, what = divmod(signed(tally["key"]), TALLIES)
+            size, what = divmod(what, FOR_LARGE)
+            if what != step or size > LARGE or not 0 <= node < len(copied):
+                continue
+            if step == VOUCHED:
+                copied[node, size] = max(copied[node, size], copied[node, 0])
+            elif step == DUE:
+                weights[node, size] = 1 / (tally["probes"] + PRIOR_COUNT)
+                copied[node, size] = (tally["probes"] + PRIOR_COUNT * copied[node, size]) * weights[node, size]
+            else:
+                copied[node, size] = max(copied[node, size] - tally["probes"] * weights[node, size], 0.0)
 
 
 @inner
-def _share_copied_before(graph, shares, measured_at, first, end, size):
+def _share_copied_before(graph, copied, first, end, size):
     """By the neighbours at those ports. A host makes no copy, so what comes from one may vanish unseen."""
-    copied = 0.0
+    share = 0.0
     for port in range(first, end):
         if graph.far_port[port] != NONE:
-            copied += _share_copied(shares, measured_at, signed(graph.peer[port]), size)
-    return copied / max(end - first, 1)
+            share += copied[graph.peer[port], size]
+    return share / max(end - first, 1)
 
 
 @kernel
-def _of_tried(places, shares, measured_at, crossings, sent_by, now):
+def _of_tried(places, links, faults, copied, crossings, sent_by, now):
     """See `messages.crossing_key`."""
     graph, cells, found, filled = places.graph, places.total.shape[1], np.empty(len(crossings), PASSAGE), 0
     for crossing in crossings:
@@ -88,8 +113,12 @@ def _of_tried(places, shares, measured_at, crossings, sent_by, now):
         row, filled = found[filled], filled + 1
         row["at"], row["sent_by"], row["node"], row["port"], row["stage"] = now, sent_by, node, port, stage
         row["way"], row["cell"], row["probes"], row["runs"] = way, cell, crossing["probes"], crossing["runs"]
-        row["in_view"][SHOWN] = _share_copied(shares, measured_at, node, cell & LARGE)
-        row["in_view"][EATEN] = _share_copied_before(graph, shares, measured_at, first, end, cell & LARGE)
+        row["in_view"][SHOWN] = copied[node, cell & LARGE]
+        row["in_view"][EATEN] = _share_copied_before(graph, copied, first, end, cell & LARGE)
+        row["known_rate"], row["far_rate"], row["link"] = faults[node]["rate"], 0.0, State.passing.value
+        if port != NONE and graph.far_port[port] != NONE:
+            row["far_rate"] = faults[graph.peer[port]]["rate"]
+            row["link"] = links[graph.far_port[port] if stage == ENTERING else port]["state"] * (cell & PINNED != 0)
     return found[:filled]
 
 

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from hopsight.base.records import Part
+from hopsight.base.records import Loss, Part
 from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
@@ -38,6 +38,7 @@ TELLING_S = 3.0  # chosen: a detail waits so long for the others, so that one up
 ARM_LOSSES, ARM_RATES = 20.0, (240, WATCH_RATE)  # chosen: an arm's losses a second, and its least and most probes
 ENOUGH_SAMPLES = 16  # derived: a rate from so many losses is out by a factor of 2 once in 100
 ROUGH_SHARE = 0.6959  # derived: the low end of a rate from 35 losses, which chance alone leaves open by a factor of 2
+FEW_SHARE = 0.46  # derived: the same from 9 losses
 RATE_CHANGE = 2.5  # chosen: an alert is updated when its loss has grown by this factor, or a rough one has shrunk by it
 
 
@@ -48,6 +49,7 @@ class Experiment:
     read_at: float = -math.inf
     told_at: float = -math.inf  # when it last gave a detail
     rated_at: float = -math.inf  # and a rate from other probes than the one before
+    fell_at: float = -math.inf  # it has told a lower rate, of the probes from then on
     is_over: bool = False
 
 
@@ -81,18 +83,25 @@ class Experiments(dict[int, Experiment]):
         can_loop = self._evidence.can_loop[[trial.node, *peers[peers < len(self._evidence.site.fabric)]]].all()
         is_placed = (fault["pattern"], fault["mode"]) == (RANDOM, SHOWN) or can_loop
         repeat = findings.rate_since(run.rated_at) if is_placed else None
-        if repeat and _has_fallen(said, repeat, RATE_CHANGE if is_new and is_rough(said) else WIDE_MARGIN):
+        if repeat and _has_fallen(
+            said, repeat, least_change(repeat.loss) if is_new and is_rough(said) else WIDE_MARGIN
+        ):
             rate: Rate | None = repeat
-            run.rated_at = now
+            run.fell_at, run.rated_at = run.rated_at, now
         elif is_news and findings.rate:
             is_alike = 1 / RATE_CHANGE < findings.rate.loss.estimate / said.share_lost < RATE_CHANGE
             rate = findings.rate if is_alike else None  # a rise takes a proof too, since it may be a neighbour's
         else:
             return {}
         run.told_at = now
-        rated = rate.arms if rate else [arm for arm in said.arms if arm.compares == "rate"]
-        arms = rated + [arm for arm in fields["arms"] if arm.compares != "rate"]
-        return fields | {"loss": rate.loss if rate else said.loss, "arms": arms}
+        return _with_rate(fields, rate, said)
+
+    def fields(self, node: int, findings: Findings, said: Part, page: int) -> dict[str, Any]:
+        """Those of that part by a new proof's table. The probes behind a rate that was taken back give no other."""
+        run, fields = self.get(node), findings.fields(said)
+        if not run or run.subject != (page, said.place) or run.fell_at == -math.inf:
+            return fields
+        return _with_rate(fields, findings.rate_since(run.fell_at), said)
 
     def _arms(self, trial: Trial, fault: np.void, findings: Findings, said: Part) -> list[tuple[Aim, float]]:
         """Probes like the lost ones, and for each open comparison some that differ in that respect alone. None goes by
@@ -143,14 +152,26 @@ class Experiments(dict[int, Experiment]):
         return bool(states[port] == states[far_port] == State.passing)
 
 
+def _with_rate(fields: dict[str, Any], rate: Rate | None, said: Part) -> dict[str, Any]:
+    """With that rate and its arms, or else with those that were `said`."""
+    rated = rate.arms if rate else [arm for arm in said.arms if arm.compares == "rate"]
+    arms = rated + [arm for arm in fields["arms"] if arm.compares != "rate"]
+    return fields | {"loss": rate.loss if rate else said.loss, "arms": arms}
+
+
 def _has_fallen(said: Part, repeat: Rate, factor: float) -> bool:
     """By probes that were all sent after it was said. A fault's last few losses are no lower rate."""
     later = said.model_copy(update={"loss": repeat.loss, "arms": repeat.arms})
     if repeat.loss.high == 1 and said.loss and said.loss.high < 1:
         return False  # some of its losses no longer show
-    goes_on = len(repeat.lost_at) >= LEAST_EVENTS and np.ptp(repeat.lost_at) > SILENT_S / 2
+    goes_on = repeat.samples > LEAST_EVENTS - 1 / 2 and np.ptp(repeat.lost_at) > SILENT_S / 2
     goes_on = goes_on and odds_against(repeat.loss.estimate, BACKGROUND, repeat.samples) > 2 * CLEAR_ODDS
     return bool(goes_on and factor * max(change_in_loss(said, later), later.share_lost / said.share_lost) < 1)
+
+
+def least_change(later: Loss) -> float:
+    """The factor by which a later rate must differ to be told. One from a few outages is often out by RATE_CHANGE."""
+    return RATE_CHANGE if later.low > FEW_SHARE * later.estimate else WIDE_MARGIN
 
 
 def is_rough(said: Part) -> bool:

@@ -40,6 +40,8 @@ from hopsight.localizer.tuning import (
     CLEAR_ODDS,
     ENOUGH,
     LEAST_EVENTS,
+    LOUD,
+    RECENT_S,
     RIVAL_ODDS,
     SILENT_S,
     SURE,
@@ -80,7 +82,12 @@ class Findings:
         self._whole, self._may_lack_losses = table_of(evidence, fault, now), _may_lack_losses(evidence, fault)
         self.has_other_ports = self._whole.has_other_ports
         self.rate = self.rate_since(-math.inf)
-        self._table = self._whole.since(self.rate.since) if self.rate else self._whole
+        if self.rate and self.rate.loss.estimate > max(2 * fault["rate"], LOUD):  # chance then takes more of one run
+            self._whole = table_of(evidence, fault, now, self.rate.loss.estimate)
+            self.rate = self.rate_since(-math.inf)
+        # What was lost before the fault's first loss was another's, even if nothing shows that its rate then changed.
+        began_at = max(self.rate.since, self.rate.lost_at.min() - 2 * RECENT_S) if self.rate else -math.inf
+        self._table = self._whole.since(began_at)
         self._here = self._table.counts[:, :, HERE]
         self.of: dict[Comparison, Finding] = {
             "link": self._link(),
@@ -89,6 +96,13 @@ class Findings:
             "size": self._size(),
             "direction": self._direction(),
         }
+
+    @property
+    def loses_beside(self) -> bool:
+        """For a link or chip: whether the other ports of its side lose more than a sound switch, and not far less."""
+        here, beside = self._here, self._table.counts[:, :, [SAME_CHIP, ELSEWHERE]]
+        is_far_less = _loses_far_less(beside, here, WIDE_MARGIN**2)
+        return _loses(beside[EVENTS].sum(), beside[PROBES].sum(), 2 * CLEAR_ODDS) and not is_far_less
 
     def rate_since(self, moment: float) -> Rate | None:
         rate = rate_of(self._whole.since(moment), self._first_place, self._classes)
@@ -127,16 +141,21 @@ class Findings:
             spared = [at for at, name in enumerate(self._classes) if not is_within(name, said.traffic_class)]
             axis = CLASS
         elif self._fault["slot"] >= BY_CHIP and self._fault["slot"] & ~1 != BY_WHOLE_CHIP:
-            other = self._ways()[UP if said.direction == "down" else DOWN]
-            return _loses(other[ONE_WAY].sum(), other[PROBES].sum(), RIVAL_ODDS)
+            own, other = (self._ways()[way] for way in ((DOWN, UP) if said.direction == "down" else (UP, DOWN)))
+            is_echo = _loses_far_less(other, own, WIDE_MARGIN**2)  # its own losses, with the far end's copies missing
+            return _loses(other[ONE_WAY].sum(), other[PROBES].sum(), RIVAL_ODDS) and not is_echo
         else:
             axis, spared = WAY, {"down": [UP], "up": [DOWN], "across": [DOWN, UP]}[said.direction]
         losses = self._table.losses
         losses = losses[(losses["cell"][:, PLACE] == HERE) & np.isin(losses["cell"][:, axis], spared)]
+        arm = self._here.take(spared, axis)[PROBES]
+        # A loss whose link no copy shows may be a dead switch's, further on. A fault here would take loopbacks too.
+        if WIDE_MARGIN * arm[..., 1, :].sum() > arm.sum():
+            losses = losses[losses["neighbour"] != NONE]
         by_neighbour = np.bincount(losses["neighbour"] + 1, losses["events"], 2)[1:]
         # On one link, they may be the far end's.
         events = losses["events"].sum() - by_neighbour.max() * (self._fault["port"] == NONE)
-        return _loses(events, self._here.take(spared, axis)[PROBES].sum(), RIVAL_ODDS)
+        return _loses(events, arm.sum(), RIVAL_ODDS)
 
     def _link(self) -> Finding:
         """Against the other links of its chip; or if it has none on that side, against the rest of the side, and
@@ -222,7 +241,9 @@ class Findings:
         found = _compare("direction", ["going down", "going up"], [ways[DOWN], ways[UP]], ["down", "up"], ONE_WAY_ODDS)
         way = DOWN if found.shown == "down" else UP
         # What goes east-west seems lost on another of its visits whenever copies go missing.
-        if found.shown and (_loses_far_less(ways[way], ways[ACROSS]) or self._may_be_one_neighbours(way)):
+        is_across = np.flatnonzero(supposed_ways(self._fault, self._first_place)).tolist() == [ACROSS]
+        is_across = is_across or _loses_far_less(ways[way], ways[ACROSS])
+        if found.shown and (is_across or self._may_be_one_neighbours(way)):
             found = Finding(None, [arm.model_copy(update={"verdict": "open"}) for arm in found.arms])
         if found.shown or self._fault["slot"] >= BY_CHIP or not ways[ACROSS][EVENTS].any():
             return found
@@ -283,8 +304,8 @@ def _odds_of_sparing(hit: np.ndarray, other: np.ndarray) -> float:
     return float(odds.sum())
 
 
-def _loses_far_less(arm: np.ndarray, other: np.ndarray) -> bool:
-    return bool(WIDE_MARGIN * arm[LOST].sum() * other[PROBES].sum() < other[LOST].sum() * arm[PROBES].sum())
+def _loses_far_less(arm: np.ndarray, other: np.ndarray, factor: float = WIDE_MARGIN) -> bool:
+    return bool(factor * arm[LOST].sum() * other[PROBES].sum() < other[LOST].sum() * arm[PROBES].sum())
 
 
 def _loses(events: float, probed: float, odds: float) -> bool:

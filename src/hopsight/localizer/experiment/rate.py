@@ -15,7 +15,9 @@ from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.tuning import (
     BACKGROUND,
     CLEAR_ODDS,
+    LARGE_SHARE,
     LEAST_EVENTS,
+    RECENT_S,
     RIVAL_ODDS,
     SMALL_SHARE,
     SURE,
@@ -30,6 +32,12 @@ class Rate(NamedTuple):
     samples: float  # it is as precise as a count of so many single losses
     since: float  # it has been steady since then
     lost_at: np.ndarray  # when the probes of each of its losses since then were sent
+    steady: np.ndarray  # for each moment since then: when it began, and how many of those probes were lost and sent
+
+    def share_before(self, moment: float) -> float:
+        """What it was already losing by then; 0 if its present rate began later."""
+        lost, probed = self.steady[1:, self.steady[0] < moment].sum(axis=1)
+        return float(lost / max(probed, lost, 1))
 
 
 def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
@@ -55,19 +63,21 @@ def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
     if not (samples := _samples(losses, is_taken)):
         return None
     loss = Loss.measured(samples, samples * probed[is_taken].sum() / lost[is_taken].sum())
-    loss.lost, loss.of = round(lost[is_taken].sum()), round(probed[is_taken].sum())
+    loss.lost, loss.of = (int((each * is_taken).sum(axis=0).round().sum()) for each in (lost, probed))  # as its arms
     is_unproved = loss.estimate > WIDE_MARGIN**2 * table.fault["rate"]
     if is_unproved and loss.lost < SURE * counts[LOST].sum():
         return None  # its proof does not bear out that part of the table, which may lack probes
-    if len(np.unique(losses["cell"][:, MOMENT])) == 1:
-        loss.high = 1.0  # it may have begun at the very end of that moment
+    is_new_outage = samples < 2 and losses["sent_by"][losses["probes"].argmax()] > table.times[-1] - RECENT_S
+    if is_new_outage or len(np.unique(losses["cell"][:, MOMENT])) == 1:
+        loss.high = 1.0  # it may have begun only just then
     lost, probed = ((each * is_taken.any(axis=(1, 2, 3), keepdims=True)).sum(axis=0) for each in (lost, probed))
     arms = [
         Arm(compares="rate", probes=_name(classes, *cell), lost=round(lost[cell]), of=round(probed[cell]))
         for cell in product(range(len(classes)), range(2), range(2))
         if round(probed[cell])
     ]
-    return Rate(loss, arms, samples, table.times[moments.start], losses["sent_by"])
+    steady = np.array([table.times[moments], *counts[[LOST, PROBES], moments][:, :, is_taken].sum(axis=2)])
+    return Rate(loss, arms, samples, table.times[moments.start], losses["sent_by"], steady)
 
 
 def _went_unseen(losses: np.ndarray) -> bool:
@@ -152,5 +162,7 @@ def _without_milder(
         is_milder = (odds > RIVAL_ODDS / 2) & (own * of.sum() < own.sum() * of)
         if fault["port"] == NONE and axis + PLACE + 1 not in (CLASS, SIZE):
             is_milder &= 2 * own < fault["rate"] * of
-        is_taken = is_taken & ~is_milder
+        # Among so many kinds, one with few probes has a few losses now and then by chance.
+        if own[~is_milder].sum() >= min(2 * LEAST_EVENTS, LARGE_SHARE * own.sum()):
+            is_taken = is_taken & ~is_milder
     return is_taken

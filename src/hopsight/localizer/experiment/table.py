@@ -60,7 +60,8 @@ class Table(NamedTuple):
         return self._replace(counts=self.counts[:, first:], losses=losses, times=self.times[first:])
 
 
-def table_of(evidence: Evidence, fault: np.void, now: float) -> Table:
+def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float = 0.0) -> Table:
+    """Lost runs are read at the highest rate that the fault has lately had, and at least at `least_rate`."""
     node, passages = int(fault["node"]), evidence.passages
     since = min(now - SPAN_S, max(evidence.history.counted_since[node], now - QUIET_S))
     since = max(since, passages.whole_since, evidence.log.since(0)["at"][0] if evidence.log.first else since)
@@ -68,7 +69,7 @@ def table_of(evidence: Evidence, fault: np.void, now: float) -> Table:
     since = crossed["sent_by"].min(initial=now)  # its trial may have begun since
     moments = int((now - since) / moment_s) + 1
     counts = np.zeros((COUNTS, moments, LEFT_OUT + 1, WAYS, evidence.site.classes, 2, 2))
-    stage, place_of, own_ports, has_other_ports = _places_of_ports(evidence, fault)
+    stage, place_of, own_ports, has_other_ports = _places_of_ports(evidence, fault, crossed)
 
     def cells(sent_by: np.ndarray, ports: np.ndarray, at_stage: np.ndarray | int, hops: np.ndarray) -> tuple:
         is_looped, moment = hops["cell"] & PINNED > 0, ((sent_by - since) / moment_s).astype(int).clip(0, moments - 1)
@@ -76,7 +77,12 @@ def table_of(evidence: Evidence, fault: np.void, now: float) -> Table:
         return moment, place, hops["way"], hops["cell"] // SORTS, is_looped * 1, hops["cell"] & LARGE
 
     at = cells(crossed["sent_by"], crossed["port"], np.where(crossed["port"] == NONE, stage, crossed["stage"]), crossed)
-    seen = {name: crossed[name] * crossed["in_view"][:, fault["mode"]] for name in ("probes", "runs")}
+    # What the switch's own fault explained stays its own, however low a later proof reads. A loopback's loss is not
+    # logged while its link seems shut, and is put on that link while it is blocked.
+    own_rate = crossed["known_rate"].max(initial=evidence.known.faults["rate"][node])
+    loudest = max(fault["rate"], least_rate, own_rate * (not _other_faults(evidence, fault)))
+    is_told = np.where(WIDE_MARGIN * loudest < 1, crossed["link"] < State.blocked, crossed["link"] != State.shut)
+    seen = {name: crossed[name] * crossed["in_view"][:, fault["mode"]] * is_told for name in ("probes", "runs")}
     for count, name in ((PROBES, "probes"), (RUNS, "runs")):
         _add(counts[count], at, seen[name])
 
@@ -87,7 +93,7 @@ def table_of(evidence: Evidence, fault: np.void, now: float) -> Table:
         for count, name in ((PROBES, "probes"), (RUNS, "runs")):
             _add(counts[count], (at[MOMENT], 0 * at[PLACE] + HERE, *at[WAY:]), share * seen[name])
 
-    rows, numbers = _lost_at_switch(evidence, fault, since)
+    rows, numbers = _lost_at_switch(evidence, fault, since, loudest)
     hops, losses = rows["path"][np.arange(len(rows)), numbers], rows["loss"]
     is_sure = (hops["weights"][:, HOST] < 0.5) & (losses["flags"] & SLOW_HOST == 0)
     is_sure |= WIDE_MARGIN * hops["weights"][:, HOST] < fault["rate"]  # then even hosts that drop all give fewer
@@ -152,7 +158,9 @@ def _other_faults(evidence: Evidence, fault: np.void) -> list[np.void]:
     return [it for it in is_narrow if it["place"] != fault["place"] and not NONE != it["port"] == fault["port"]]
 
 
-def _places_of_ports(evidence: Evidence, fault: np.void) -> tuple[int, np.ndarray, np.ndarray, bool]:
+def _places_of_ports(
+    evidence: Evidence, fault: np.void, crossed: np.ndarray
+) -> tuple[int, np.ndarray, np.ndarray, bool]:
     """The stage by which the table is divided; the place of each port by stage and whether pinned, with that of an
     unknown port last; the switch's ports; and `has_other_ports`. A port is left out if something else may lose
     probes there: another fault of this switch, a neighbour's, or for loopbacks a link that may be shut."""
@@ -173,6 +181,8 @@ def _places_of_ports(evidence: Evidence, fault: np.void) -> tuple[int, np.ndarra
     peers, states = graph.peer[ports], evidence.links.table["state"]
     theirs = known["rate"][peers.clip(max=len(known) - 1)] * (peers < len(known))
     is_hidden = theirs > fault["rate"] * (WIDE_MARGIN / 2 if is_wide else 1 / WIDE_MARGIN**2)
+    if is_wide:  # a neighbour's fault that has ended has left its losses in the table, perhaps of another way or size
+        is_hidden |= np.isin(ports, crossed["port"][crossed["far_rate"] > fault["rate"]]) & (theirs == 0)
     if fault["mode"] == EATEN:  # nothing would place a loss beyond a mirror that has stopped
         copied_at, is_switch = evidence.mirrors.copied_at, peers < len(evidence.site.fabric)
         is_hidden |= is_switch & (copied_at[peers * is_switch] < copied_at[fault["node"]] - 2 * HEALTH_S)
@@ -187,23 +197,22 @@ def _places_of_ports(evidence: Evidence, fault: np.void) -> tuple[int, np.ndarra
     return stage, place_of, ports, has_other_ports
 
 
-def _lost_at_switch(evidence: Evidence, fault: np.void, since: float) -> tuple[np.ndarray, np.ndarray]:
+def _lost_at_switch(evidence: Evidence, fault: np.void, since: float, rate: float) -> tuple[np.ndarray, np.ndarray]:
     """The losses whose copies end just where such a fault anywhere in the switch would end them, and the hop of each.
-    Those that a full queue, a policer or a far louder fault accounts for are left out."""
+    Those that a full queue, a policer or a fault far louder than that `rate` accounts for are left out."""
     whole, node, mode = np.array([fault])[0], int(fault["node"]), int(fault["mode"])
     whole["place"], whole["slot"], whole["traffic"], whole["sort"] = evidence.places.first[node] + ALL, BY_ALL, ANY, 0
     rows = np.concatenate([_possible(evidence, whole, log, since) for log in (evidence.log, evidence.unweighed)])
     losses, is_here = rows["loss"], (rows["path"]["node"] == node) & (rows["path"]["weights"][..., mode] > 0.5)
     numbers = is_here.argmax(axis=1)
     is_kept = (numbers == rows["seen_at"] + (mode == EATEN)) | (losses["flags"] & CORRUPTED > 0)
-    loudest = max(fault["rate"], evidence.known.faults["rate"][node] * (not _other_faults(evidence, fault)))
-    is_kept &= (losses["flags"] & SILENT_HOST == 0) & (rows["explained"] <= WIDE_MARGIN * loudest)
+    is_kept &= (losses["flags"] & SILENT_HOST == 0) & (rows["explained"] <= WIDE_MARGIN * rate)
     if fault["pattern"] != QUEUE:
         is_kept &= losses["flags"] & HELD == 0
     if fault["pattern"] == RANDOM:
-        is_kept &= losses["together"] <= LEAST_EVENTS / 2 + WIDE_MARGIN * fault["rate"] * losses["arrived"]
-    if fault["pattern"] == RANDOM and fault["rate"] < GROSS_LOSS / 2:
-        is_cut = fits_a_policer(losses) & (losses["together"] > 1 + (fault["rate"] > LOUD))  # more than chance takes
+        is_kept &= losses["together"] <= LEAST_EVENTS / 2 + WIDE_MARGIN * rate * losses["arrived"]
+    if fault["pattern"] == RANDOM and rate < GROSS_LOSS / 2:
+        is_cut = fits_a_policer(losses) & (losses["together"] > 1 + (rate > LOUD))  # more than chance takes
         is_kept &= ~(is_cut | may_be_policers(evidence, rows))
     return take(rows, is_kept), numbers[is_kept]
 

@@ -15,7 +15,6 @@ from hopsight.localizer.inference.several_links import narrowed, ports_beside, s
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LEAST_EVENTS, PRECISE_ODDS, RIVAL_ODDS, WIDE_MARGIN
 from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import NONE, ports_of, side_of
-from hopsight.topology.side_links import all_ports_of
 
 
 class Beside(Enum):
@@ -50,18 +49,6 @@ def links_beside(evidence: Evidence, fault: np.void, now: float, beyond: float =
 def may_be_wider(evidence: Evidence, fault: np.void, now: float) -> bool:
     """Whether the links beside a bad one lose as much, and far more than their far ends are known to."""
     return links_beside(evidence, fault, now, fault["rate"] / WIDE_MARGIN**2) is Beside.losing
-
-
-def loses_alone(evidence: Evidence, fault: np.void, now: float) -> bool:
-    """Of the losses on its side of the switch whose link the copies show: whether it has lately had several, and the
-    other links that can show a loss at most one."""
-    graph, port = evidence.site.graph, int(fault["port"])
-    side = all_ports_of(graph, int(fault["node"]), side_of(graph, port))
-    events, _ = _lost_lately(evidence, fault, side, now)
-    return bool(
-        events[side == port].sum() >= LEAST_EVENTS
-        and events[(side != port) & shows_loss(evidence.known, side)].sum() < 1.5
-    )
 
 
 def is_placed_at(fault: np.void, rows: np.ndarray) -> np.ndarray:

@@ -10,7 +10,7 @@ from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.several_links import one_link_of
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import RIVAL_ODDS, WIDE_MARGIN
-from hopsight.topology.graph import NONE, side_of
+from hopsight.topology.graph import NONE, Graph, ports_of, side_of
 from hopsight.topology.side_links import all_ports_of
 
 
@@ -40,6 +40,14 @@ def is_narrow(fault: np.void) -> bool:
     return bool(fault["slot"] >= BY_CHIP)
 
 
+def _share_by_link(graph: Graph, wide: Weighing, port: int) -> float:
+    """Of the probes that it is set against, those that ECMP sent by that link, and whose losses were left out."""
+    side, hops = side_of(graph, port), wide.rows["path"][np.arange(len(wide.rows)), wide.hops]
+    could_take_it = ((hops["way"] >> 1 == side) | (hops["way"] & 1 == side)) & (wide.rows["loss"]["nic"] >= 0)
+    links = len(ports_of(graph, graph.owner[port], side))
+    return 1 / links if links > 1 and not is_narrow(wide.fault) and could_take_it.all() else 0.0
+
+
 def weigh_elsewhere(known: Known, first: np.void, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
     """A second fault, if one is likely. Beside a bad chip, a link is left to its far end."""
     node, rows = int(first["node"]), rows_elsewhere(known.places, first, rows)
@@ -50,6 +58,8 @@ def weigh_elsewhere(known: Known, first: np.void, rows: np.ndarray, work: np.nda
     if first["port"] != NONE:
         found, is_unclear = one_link_of(known, found, rows, work)
         found.fault["precise"] *= not is_unclear
+        in_view = 1 - _share_by_link(known.places.graph, found, int(first["port"]))
+        found.fault["rate"], found.fault["probed"] = found.fault["rate"] / in_view, found.fault["probed"] * in_view
     elif is_on_link.py_func(known.places.graph, found.fault):
         return None
     if is_narrow(found.fault):

@@ -1,7 +1,6 @@
 """Tells a few bad links from a fault of their whole switch. A fit is of one fault, so it takes them for the switch."""
 
 import math
-from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +12,7 @@ from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERI
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import FLOWS, QUEUE
-from hopsight.localizer.inference.weigh import Weighing, weigh
+from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import ENOUGH, NARROW_COST, RIVAL_ODDS, TINY_SHARE
 from hopsight.topology.graph import NONE, Graph, ports_of, side_of
 from hopsight.topology.side_links import all_ports_of
@@ -31,19 +30,12 @@ class Split(NamedTuple):
 
 
 def one_link_of(
-    known: Known,
-    wide: Weighing,
-    rows: np.ndarray,
-    work: np.ndarray,
-    port: int = NONE,
-    has_stood: bool = False,
-    others: Collection[int] = (),
+    known: Known, wide: Weighing, rows: np.ndarray, work: np.ndarray, port: int = NONE, has_stood: bool = False
 ) -> tuple[Weighing, bool]:
     """If the losses lie on a few links, one of them weighed without the others' losses: `port`, if it is among them.
     Otherwise `wide` itself. Also whether more losses are needed to tell.
 
-    `has_stood` says that `port` has for some seconds been known as the switch's one bad link. `others` are its
-    other links that have been proved bad.
+    `has_stood` says that `port` has for some seconds been known as the switch's one bad link.
     """
     fault = wide.fault
     if fault["port"] != NONE or fault["pattern"] in (QUEUE, FLOWS) or fault["events"] < LEAST_EVENTS:
@@ -51,9 +43,6 @@ def one_link_of(
     hops = wide.rows["path"][np.arange(len(wide.rows)), wide.hops]
     events = wide.rows["loss"]["events"] * wide.shares * min(1.0, ENOUGH / fault["events"])
     stages = (int(fault["slot"]) & 1,) if fault["slot"] >= BY_CHIP else (ENTERING, LEAVING)
-    for stage in stages if others and port != NONE else ():
-        if np.average(np.isin(hops["ports"][:, stage], [port, *others]), weights=wide.shares) > 1 - STRAY_SHARE:
-            return _on_link(known, wide, rows, work, port, stage)
     one_way = {stage: events * ~_lost_on_way_back(hops, events, stage) for stage in stages}
     split = max(_split(known, fault, hops, one_way[stage], stage, side) for stage in stages for side in (0, 1))
     if split.odds < RIVAL_ODDS and has_stood and port != NONE:
@@ -93,14 +82,6 @@ def _without_other_links(wide: Weighing, rows: np.ndarray, port: int, stage: int
     ports, is_kept = wide.rows["path"]["ports"][np.arange(len(wide.rows)), wide.hops], np.ones(len(rows), bool)
     is_kept[wide.numbers[(ports[:, stage] != port) & ((wide.shares > 0.5) | (ports[:, 1 - stage] == port))]] = False
     return take(rows, np.flatnonzero(is_kept))
-
-
-def _on_link(
-    known: Known, wide: Weighing, rows: np.ndarray, work: np.ndarray, port: int, stage: int
-) -> tuple[Weighing, bool]:
-    """For losses that all lie on links which are known to be bad. Those show no wider fault, however well one fits."""
-    found = weigh(known, narrowed(known, wide.fault, port, stage), _without_other_links(wide, rows, port, stage), work)
-    return (found, False) if found else (wide, True)
 
 
 def _split(known: Known, fault: np.void, hops: np.ndarray, events: np.ndarray, stage: int, side: int) -> Split:

@@ -7,6 +7,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.evidence.places import BY_ALL
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there
+from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.proof import Proof
@@ -15,8 +16,8 @@ from hopsight.localizer.search.aim import Aim
 from hopsight.localizer.search.followed import CHANGE, Followed
 from hopsight.localizer.search.retest import is_at_hosts, is_met, is_out_of_use, large_missed
 from hopsight.localizer.search.trial import Stage, Trial
-from hopsight.localizer.tuning import ACTIVE_S, CLEAR_ODDS, SILENT_S, SURE
-from hopsight.topology.graph import NONE
+from hopsight.localizer.tuning import ACTIVE_S, CLEAR_ODDS, PRECISE_ODDS, SILENT_S, SURE
+from hopsight.topology.graph import NONE, ports_of
 
 
 def put_first(evidence: Evidence, trial: Trial, proof: Proof, aim: Aim, now: float) -> Followed:
@@ -44,6 +45,23 @@ def put_first(evidence: Evidence, trial: Trial, proof: Proof, aim: Aim, now: flo
             followed.spell.start_again()
             followed.clean = 0.0
     return first
+
+
+def add_beside(evidence: Evidence, trial: Trial, proof: Proof, aim: Aim, now: float) -> bool:
+    """Lists a loud link beside the weighed fault, if that is another, of the whole switch, and may go on. The link's
+    losses fit best, so the other would leave the alert until it had been proved again."""
+    new, old = proof.fault, trial.faults[0] if trial.faults else None
+    if not (old and old.proof) or is_narrow(old.fault) or old.fault["pattern"] == QUEUE or trial.needs_proof:
+        return False
+    is_loud_link = new["port"] != NONE and new["precise"] > PRECISE_ODDS and new["rate"] > CHANGE * old.fault["rate"]
+    if not is_loud_link or any(_is_same_fault(evidence, followed, proof, now) for followed in trial.faults):
+        return False
+    link = Followed(new, aim, proof, proved_at=now, large_missed=large_missed(evidence, trial.node), widens_alert=True)
+    link.takes_small, link.next_row = proof.shape.takes_small and not new["sort"] & LARGE, evidence.log.end
+    link.count.unseen = probed_by(evidence.places, new)  # its losses so far are in its proof
+    list_as_part(trial, link, now)
+    trial.faults.append(link)
+    return True
 
 
 def list_as_part(trial: Trial, followed: Followed, now: float) -> None:
@@ -105,7 +123,9 @@ def _is_same_fault(evidence: Evidence, old: Followed, proof: Proof, now: float) 
         return False
     if _could_have_lost(evidence, old.fault, proof):
         is_narrower = old.took_several_links and is_narrow(new) and new["place"] != old.fault["place"]
-        return is_unsettled or not is_narrower
+        ports = ports_of(evidence.site.graph, int(new["node"]))
+        may_be_its_mean = new["rate"] < CHANGE * len(ports) * old.fault["rate"]
+        return bool(is_unsettled and may_be_its_mean) or not is_narrower
     holds_old = _could_have_lost(evidence, new, old.proof) if old.proof else new["slot"] == BY_ALL
     return bool(holds_old and (is_unsettled or not is_narrow(old.fault)) and CHANGE * new["rate"] > old.fault["rate"])
 

@@ -13,6 +13,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import EATEN, take
 from hopsight.localizer.evidence.places import BY_ALL
 from hopsight.localizer.evidence.policers import LOOPBACKS
+from hopsight.localizer.experiment.standing import weigh_in_place
 from hopsight.localizer.inference.elsewhere import is_narrow, rows_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
@@ -21,7 +22,13 @@ from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.several_links import loses_beside, one_link_of
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.search.fault_list import is_further_link, put_first, share_on_louder_part, turn_to_what_goes_on
+from hopsight.localizer.search.fault_list import (
+    add_beside,
+    is_further_link,
+    put_first,
+    share_on_louder_part,
+    turn_to_what_goes_on,
+)
 from hopsight.localizer.search.followed import CHANGE, Count, Followed
 from hopsight.localizer.search.leads import (
     has_losses_unlike_a_queues,
@@ -119,7 +126,9 @@ class Following:
             trial.spread_at = now
         if port != NONE and now - (first := trial.faults[0]).placed_at < SILENT_S:
             first.had_company |= loses_beside(evidence.known, rows, first.fault)
-        return one_link_of(evidence.known, weighing, rows, work, port, trial.has_stood(now), trial.links)
+        if trial.faults and (found := weigh_in_place(evidence, trial.faults, weighing, rows, work, now)):
+            return found, False
+        return one_link_of(evidence.known, weighing, rows, work, port, trial.has_stood(now))
 
     def note_weighing(self, trial: Trial, weighing: Weighing, now: float) -> None:
         evidence, trial.is_masked = self._evidence, self._is_masked(trial, weighing, now)
@@ -138,6 +147,7 @@ class Following:
     ) -> None:
         second = second_fault(self._evidence, trial, weighing.fault, rows, work)
         is_by_size = may_be_worse_for_large(self._evidence, weighing)
+        beside = None if second else self._suspicion_beside(trial, now)
         match verdict:
             case Wait() as wait:
                 trial.wait = wait
@@ -151,7 +161,9 @@ class Following:
                 trial.wait = Wait.link  # it mixes two faults' losses, so the rest is weighed apart
                 second = second_fault(self._evidence, trial, trial.faults[0].fault, rows, work)
             case Proof() as proof:
-                self._accept(trial, proof, self._trials.aim_for(weighing), now, may_rest=not second and not is_by_size)
+                may_rest = not (second or is_by_size or beside)
+                self._accept(trial, proof, self._trials.aim_for(weighing), now, may_rest=may_rest)
+        trial.aim = beside or trial.aim
         if is_by_size and trial.stage is Stage.proved:
             trial.aim = replace(trial.aim, cell=trial.aim.cell | LARGE)
         if (
@@ -169,6 +181,15 @@ class Following:
             if followed.is_apart:
                 self._test(trial, followed, now)
             followed.count = Count()
+
+    def _suspicion_beside(self, trial: Trial, now: float) -> Aim | None:
+        """The probes that the screen suspects anew, at a switch with a loud link. That link is proved again at once,
+        which would end the suspicion before any probe had gone elsewhere."""
+        fault, found = trial.fault, self._screen.tables.suspicions[trial.node, LOUDER]
+        is_loud_link = fault is not None and fault["port"] != NONE and fault["rate"] > LOUD and trial.has_stood(now)
+        if not is_loud_link or trial.stage is not Stage.proved or now - trial.staged_at > SILENT_S:
+            return None
+        return Aim(int(found["way"]), int(found["cell"])) if found["at"] > trial.staged_at - 1 else None
 
     def _leads_to_work(self, fault: np.void) -> bool:
         graph = self._site.graph
@@ -257,12 +278,18 @@ class Following:
             log.info(
                 "proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds
             )
+        is_beside = proof.is_critical and add_beside(self._evidence, trial, proof, aim, now)
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
-        put_first(self._evidence, trial, proof, aim, now)
+        if not is_beside:
+            put_first(self._evidence, trial, proof, aim, now)
+        if len(trial.faults) > 1:  # a further fault has its own time to show its severity
+            waited_s = min(waited_s, now - trial.faults[0].proved_at)
         trial.was_proved |= bool(fault["pattern"] != QUEUE)
         trial.was_critical = proof.is_critical or (trial.was_critical and not is_new)
         trial.needs_proof, trial.was_seen = False, True
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
+        if is_beside:
+            trial.proof, trial.aim = None, trial.faults[0].aim
         if fault["rate"] > WIDE_MARGIN * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
             self._trials.drop_bystanders(trial.node)
         if is_new:
@@ -376,7 +403,8 @@ class Following:
         if followed.is_apart:
             followed.spell.seconds = 0.0
             return
-        is_going_on = trial.lead is not None and trial.is_doubted and trial.lead["rate"] > sought
+        least = min(sought, followed.fault["rate"] / 2)  # the quietest faults lose no more than is sought
+        is_going_on = trial.lead is not None and trial.is_doubted and trial.lead["rate"] > least
         is_going_on = is_going_on and not (trial.is_explained or followed.has_one_stray)
         if followed is trial.faults[0]:
             trial.lost_at, trial.was_seen = now, trial.was_seen or (is_going_on and not followed.is_elsewhere)
