@@ -25,7 +25,7 @@ With 100 ms added to each fsync by `strace`, a commit takes about 0.45 s: it wai
 | and batches from a reserve | 0 of 21 | 16 | 3.7 s |
 
 **A wrong guess:** that the API's reads were the whole trouble. They only hid the probers', which need 3.1 commits a second, one after another.
-Follow-up batches were already committed empty and ahead of need. Once three commits in a row have taken over 0.2 s, baseline batches are too, several in a commit. The deadline of 2.2 s from asking is unchanged, and so is the time that a pause takes.
+Follow-up batches were already committed empty and ahead of need. Once three commits in a row have taken over 0.12 s, baseline batches are too, several in a commit. The deadline of 2.2 s from asking is unchanged, and so is the time that a pause takes.
 
 | option | result |
 | --- | --- |

@@ -5,8 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from hopsight.api.notify.alertmanager import AlertmanagerNotifier
 from hopsight.api.stand_in.stand_in import StandIn
 from hopsight.api.tracker import LastRead
+from hopsight.base.config import Alertmanager, Notify
 from hopsight.base.records import MAX_BATCH, AlertEvent, batch_id
 from hopsight.cluster.stand_in import Answer, Asked
 from hopsight.ledger import keys, lent
@@ -68,6 +70,16 @@ def test_of_two_writers_the_first_stands_and_a_torn_line_costs_no_other(tmp_path
         file.write(b'\n{"last_batch": nu')
     assert Node(tmp_path).ask(event=(again := event(6)))
     assert Node(tmp_path).stand_in.events == [events[0], events[3], again]
+
+
+def test_no_unconfirmed_page_goes_out_for_a_switch_in_maintenance(tmp_path):
+    node = Node(tmp_path)
+    assert node.ask(event=event(1))
+    in_maintenance = SimpleNamespace(works=[SimpleNamespace(switch="tor", peer=None)], is_held_back=lambda *_: False)
+    for repairs, pages in ((None, 1), (in_maintenance, 0)):
+        peer = Alertmanager(url="http://127.0.0.1:1")
+        notifier = AlertmanagerNotifier("a", peer, Notify(), None, None, repairs, stand_in=node.stand_in)
+        assert len(notifier._unconfirmed([], time.time())) == pages
 
 
 @pytest.mark.cluster

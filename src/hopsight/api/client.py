@@ -190,14 +190,20 @@ class Client:
 
     def change_probing(self, asked: ProbingRequest) -> ProbingReport:
         """2 s after it returns, no probe leaves against it. Safe to repeat."""
+
+        def post(**as_of: str) -> ProbingReport:
+            body = asked.model_dump()
+            reply = self.ask("POST", "/probing", BULK_PATIENCE_S, CONFIRM_AFTER_S, params=as_of, json=body)
+            return ProbingReport.model_validate(reply.json())
+
         try:
-            as_of = {"as_of": self.ask("GET", "/probing", BULK_PATIENCE_S).headers[AS_OF_HEADER]}
+            as_of = self.ask("GET", "/probing", BULK_PATIENCE_S).headers[AS_OF_HEADER]
         except ApiUnavailable:
-            if asked.action in ("resume", "lift"):
-                raise
-            as_of = {}  # it is refused, but stops the probes that go on without the ledger
-        reply = self.ask("POST", "/probing", BULK_PATIENCE_S, CONFIRM_AFTER_S, params=as_of, json=asked.model_dump())
-        return ProbingReport.model_validate(reply.json())
+            if asked.action not in ("resume", "lift"):
+                with suppress(Refused):
+                    return post()  # even if it fails, it stops the probes that go on without the ledger
+            raise
+        return post(as_of=as_of)
 
     def topology(self) -> TopologyReport:
         return TopologyReport.model_validate(self._freshest("/topology"))

@@ -26,7 +26,7 @@ from hopsight.wire.tokens import ROUNDS_PER_BATCH
 RENEW_S = 0.9  # after this the next follow-up batch is asked for
 REST_S, LONGEST_REST_S = 0.5, 60.0  # after a refusal
 IDLE_POLL_S = 0.25  # chosen: a prober that commits nothing reads the controls this often
-SLOW_COMMIT_S, SLOW_COMMITS = 0.2, 3  # chosen: so many in a row. A baseline round is asked for only 0.3 s ahead
+SLOW_COMMIT_S, SLOW_COMMITS = 0.12, 3  # chosen: so many in a row. Some then take over the 0.3 s that a round can wait
 RESERVE_EVERY_S = 0.45  # derived: a little more often than baseline rounds begin
 RESERVE_KEPT_S = SEND_WITHIN_S - 1.0  # derived: a baseline round ends up to 0.8 s after it takes its batch
 
