@@ -238,6 +238,7 @@ class Baseline(NamedTuple):
     repeated: np.ndarray = np.zeros(0, COUNT)  # lost probes, keyed by node, way and class: see prober/repeats.py
     pinged: tuple[str, ...] = ()  # the ToRs that have answered a probe for their own address
     side_links: tuple[SideCounts, ...] = ()
+    unlooped_s: float = 0.0  # for so long hosts have answered and no loopback has come home, in a wide fabric
 
 
 class Boosted(NamedTuple):
@@ -246,7 +247,9 @@ class Boosted(NamedTuple):
     crossings: np.ndarray  # COUNT, keyed by node, way and cell
 
 
-FOR_NEW_PAGE = 1  # as an ordered stream's key: it is the last to be cut when the cells together order too many
+# A bit of an ordered stream's key, above those that choose a flow: it is the last to be cut when the cells together
+# order too many.
+FOR_NEW_PAGE = 1 << 39
 
 
 class Orders(NamedTuple):

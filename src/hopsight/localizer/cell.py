@@ -64,9 +64,13 @@ class Edge:
 
     def begin(self, watch: Watch) -> None:
         """Call it whenever the core starts afresh."""
+        self._watch = watch
 
     def read(self, received: list[tuple[str, tuple]], now: float) -> list[tuple[str, tuple]]:
         """Call it at every tick. Returns the messages as the core is to read them."""
+        for _, message in received:
+            if isinstance(message, Evidence) and len(message.losses):
+                self._watch.dispatcher.traced.add(message.losses, message.losses["nic"])
         return received
 
     def news(self, now: float) -> list[tuple[Shared, range]]:
@@ -121,6 +125,7 @@ class CellEdge(Edge):
             match message:
                 case Evidence(losses) if len(losses):
                     message = Evidence(self._paths.fold(losses), *message[1:])
+                    self._watch.dispatcher.traced.add(message.losses, losses["nic"])
                 case MirrorHealth() if message.moved:
                     message = self._strays.folded(message)
                 case Shadowed(rows):
@@ -172,11 +177,13 @@ class CellEdge(Edge):
         return found
 
     def _in_fleet(self, rows: np.ndarray) -> np.ndarray:
-        """Probes for a stand-in's hosts go to any of its racks, and loopbacks to its first member."""
+        """Probes for a stand-in's hosts go to any of its racks, and loopbacks to its first member. Those for one
+        traced flow name the fleet's NIC already."""
         if not len(rows):
             return rows
         rows = rows.view(np.uint8).copy().view(rows.dtype)
         first, (to_nics, to_racks, looped) = rows["first"], (rows["kind"] == kind for kind in (NICS, RACKS, SWITCHES))
+        to_nics &= rows["stride"] > 0
         lowest, end = self._first_rack[first[to_racks]], self._first_rack[first[to_racks] + 1]
         first[to_racks] = self._racks[lowest + (self._random.random(len(lowest)) * (end - lowest)).astype(int)]
         first[to_nics], first[looped] = self._folding.nics[first[to_nics]], self._folding.nodes[first[looped]]

@@ -112,7 +112,8 @@ class Sharing:
                 trials.note_foreign(node, self._in_cell(node, fault) if fault else None, now)
         for switch, peer, way, sort in shared.referrals:
             if self._folding.owned[node := int(self._folding.node_of[switch])]:
-                trials.take_referral(node, Aim(way, sort, int(self._ports_to(node, [peer])[0])), now)
+                for port in self._ports_to(node, [peer])[:1].tolist():
+                    trials.take_referral(node, Aim(way, sort, port), now)
 
     def forget_old(self, now: float) -> None:
         """Call it at every tick. At first, the others get as long to be heard from as their word lasts."""

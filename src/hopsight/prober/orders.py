@@ -82,7 +82,7 @@ class OrderBook:
         if orders.total <= most:
             return orders.streams
         streams = orders.streams.copy()
-        is_first = streams["key"] == FOR_NEW_PAGE
+        is_first = streams["key"] & FOR_NEW_PAGE > 0
         wanted = min(float(streams["runs"] @ (1.0 * streams["run"] * is_first)), orders.total)
         given = max(min(wanted, NEW_PAGES_SHARE * most), wanted * most / orders.total)
         shares = np.where(is_first, given / max(wanted, 1), (most - given) / max(orders.total - wanted, 1))

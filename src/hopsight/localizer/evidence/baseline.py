@@ -15,7 +15,7 @@ from hopsight.plan.site import Site
 from hopsight.prober.losses import ANSWERED, ANSWERED_SLOWLY, HOST_COLUMNS, SENT
 from hopsight.prober.tuning import UNHEARD_S
 from hopsight.topology.domains import domain_at
-from hopsight.topology.graph import BOUNCE, DOWN, UP, WAYS
+from hopsight.topology.graph import BOUNCE, DOWN, LOWER, UP, WAYS, ports_of
 from hopsight.topology.multipath import Multipath
 
 ANSWERING_SHARE = 0.75  # chosen: of a rack's probes; with fewer prompt replies its hosts are in trouble
@@ -158,6 +158,17 @@ class Baselines:
         """Those of the probers of that switch's or prober's own domain."""
         own = domain_at(self._site.fabric, node).probers
         return {name: baseline for name, baseline in self.fresh(now).items() if name in own}
+
+    def tops_without_loopbacks(self, now: float) -> list[int]:
+        """The top switches of a prober that has heard only hosts for a second, unless loopbacks come home to another.
+        One that has just started, or sends none, says nothing either way."""
+        graph, looping, unlooped = self._site.graph, set[int](), set[int]()
+        for name, told in self.fresh(now).items():
+            prober = len(self._site.fabric) + self._site.fabric.prober_names.index(name)
+            tops = graph.peer[ports_of(graph, prober, LOWER)].tolist()
+            unlooped.update(tops * (told.unlooped_s > 2 * RECENT_S and not told.deaf))
+            looping.update(tops * bool(told.loopbacks["probes"].any()))
+        return [*unlooped - looping]
 
     def own_drops(self, prober: str, now: float) -> str | None:
         """What to say of a prober whose own kernel keeps dropping probes or replies."""

@@ -80,6 +80,8 @@ class Evidence:
         self.unreachable: list[int] = []  # switches whose links from above are all shut
         self.forward_uncopied: list[int] = []  # switches that routed probes may pass, though they send no copies
         self.refusing: list[int] = []  # switches that loopbacks reach, and never leave upwards
+        self.closed_tops: list[int] = []  # top switches by which no loopback comes home, though replies do
+        self.is_below_closed, self._past_closed = np.zeros(site.nodes, bool), WaysHome(site.graph)  # or is one
         self._has_vanished = np.zeros(site.nodes, bool)
         # For each node: a ToR that has vanished where no loopback could show it, or that copies loopbacks and nothing
         # for its hosts. Their silence is then evidence. Or a switch above that is dead where no loopback gets.
@@ -336,6 +338,8 @@ class Evidence:
         self.heavy_faults[heavy], self.heavy_at[heavy] = faults[heavy], now
         eaten = faults["rate"] * ((faults["mode"] == EATEN) & (faults["port"] == NONE))
         eaten[self.lifeless] = eaten[self.lifeless] > LOUD  # a policed mirror makes a dead switch's rate read low
+        self.closed_tops = self.baselines.tops_without_loopbacks(now)
+        self.links.forget_below(self.closed_tops)
         self.twins.review(now)
         self.links.retry(self.twins.not_off, now)
         self.pods.review(self.can_loop, now)
@@ -347,11 +351,13 @@ class Evidence:
         self.gone_round_at[[*filter(self.links.do_replies_go_round, self.lifeless)]] = now
         self.unreachable = self.links.cut_off(LOWER)
         self.refusing = [node for node in self.links.cut_off(UPPER) if node not in self.unreachable]
+        tops = np.array([node for node in self.closed_tops + self.refusing if self.site.graph.level[node] == 0], int)
+        self.is_below_closed = ~self._past_closed.left(tops[:0], np.unique(tops))
         self.policers.note_refusing([node for node in self.refusing if not self.links.is_unsettled(node)], now)
         self.policers.review(now)
         self.policers.rule_out(self.known.is_nearly_dead)
         self.can_loop[:] = self.policers.limits[LOOPBACKS] > TEST_RATE
-        self.can_loop[self.unreachable + self.refusing] = False
+        self.can_loop[self.unreachable + self.refusing + self.closed_tops] = False
         if not self.can_loop[: self.site.fabric.first_tor].all():
             self.can_loop[:] = self._ways_home.left(np.zeros(0, np.int64), np.flatnonzero(~self.can_loop))
         self.is_missed = self._has_vanished & ~self.can_loop & (self._has_stayed_away(now) | self._answer_by_partner())

@@ -147,6 +147,11 @@ class Links:
         wanted = sum(1 << state for state in states)  # np.isin takes ten times as long, for every trial in every pass
         return self.troubled[wanted >> self.table["state"][self.troubled].astype(int) & 1 != 0]
 
+    def forget_below(self, nodes: list[int]) -> None:
+        """Those switches pass no loopback, so the ones that died there say nothing of their links downwards."""
+        for node in nodes:
+            self.table["deaths"][ports_of(self._site.graph, node, LOWER)] = 0
+
     def note_dead(self, shares: np.ndarray) -> None:
         """For each switch above the racks: the share of probes that it takes, if it is known to be dead."""
         if not np.array_equal(shares, self._dead):

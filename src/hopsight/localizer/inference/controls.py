@@ -215,8 +215,9 @@ def is_far_end_clear(known, fault, rows, hops, events, logged, is_tor):
     graph, far_port = known.places.graph, known.places.graph.far_port[fault["port"]]
     peer, side, expected, lost = signed(graph.owner[far_port]), side_of(graph, far_port), 0.0, 0.0
     stage, mode, step = (LEAVING, SHOWN, -1) if fault["mode"] == EATEN else (ENTERING, EATEN, 1)
-    # A routed probe that is lost on leaving it shows by which link only if there was just one to take.
-    is_routed_too = stage == ENTERING or is_tor
+    # A routed probe that is lost on leaving it shows by which link only if there was just one to take, or if the rest
+    # of its run got through. Where loopbacks go, those are surer.
+    is_routed_too = stage == ENTERING or is_tor or (fault["pattern"] == RANDOM and not known.can_loop[peer])
     for number, row in enumerate(rows):
         if 0 <= hops[number] + step - row["seen_at"] < len(row["probed"]):
             unit = unit_of(fault["pattern"], True)

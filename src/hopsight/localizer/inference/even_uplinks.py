@@ -1,18 +1,21 @@
 """A control for replies that a ToR loses in whole runs, where no loopback can test its uplinks.
 
 No copy shows which uplink such a run was to take. But routing spreads the runs evenly, so a link or a leaf that took
-them all would be short of that many among those that got through.
+them all would be short of that many among those that got through. And its outages would spare the flows that
+took the other links in the same moment.
 """
+
+import math
 
 import numpy as np
 
-from hopsight.cluster.messages import PINNED
+from hopsight.cluster.messages import NEXT_LOST, NEXT_SPARED, PINNED
 from hopsight.localizer.evidence.known import Known, is_hit
 from hopsight.localizer.evidence.losses import SHOWN
 from hopsight.localizer.evidence.places import BY_CHIP, LEAVING, RUNS, WAY
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import ENOUGH, RIVAL_ODDS
+from hopsight.localizer.tuning import ENOUGH, LARGE_SHARE, RIVAL_ODDS
 from hopsight.topology.graph import NONE, UP, UPPER, first_tor_of, ports_of
 
 
@@ -33,14 +36,26 @@ def is_on_every_uplink(known: Known, weighing: Weighing) -> bool:
     every, losses, ports = np.arange(len(rows)), rows["loss"], ports_of(places.graph, node, UPPER)
     is_lost = (losses["nic"] >= 0) & (rows["seen_at"] == losses["outward_hops"] + 1)
     is_lost &= (rows["path"]["node"][every, rows["seen_at"] + 1] == NONE) & (losses["together"] == losses["arrived"])
-    if losses["events"] @ is_lost < ENOUGH:
-        return False
     cells = [cell for cell in range(places.total.shape[1]) if is_hit.py_func(fault, cell) and not cell & PINNED]
     passed = places.total[places.of_port[ports, 0] + LEAVING][:, cells, RUNS].sum(axis=1)
     lost = float(losses["runs"] @ is_lost)
+    if odds_of_shared_outages(passed, lost, losses["moment"][is_lost]) > RIVAL_ODDS:
+        return True
+    if losses["events"] @ is_lost < ENOUGH:
+        return False
     # Runs that got through with no leaf's copy may all have taken the other links, and hide that much of the gap.
     unseen = places.total[places.first[node] + WAY + UP, cells, RUNS].sum() - passed.sum() - lost
     return odds_of_even_loss(passed, lost - max(unseen, 0)) > RIVAL_ODDS
+
+
+def odds_of_shared_outages(passed: np.ndarray, lost: float, moments: np.ndarray) -> float:
+    """Against the busiest link having had them, by how often the flow that was sent next was lost too. It is another
+    flow, so it takes the same link only by chance. A whole switch's outage is still on for about half of the rest."""
+    by_chance = (passed.max() + lost) / (passed.sum() + lost + 1e-9)
+    if passed.sum() < ENOUGH * len(passed) or by_chance >= LARGE_SHARE:
+        return -np.inf
+    too, spared = (np.count_nonzero(moments & fate) for fate in (NEXT_LOST, NEXT_SPARED))
+    return too * math.log((1 + by_chance) / 2 / by_chance) + spared * math.log(1 / 2)
 
 
 def odds_of_even_loss(passed: np.ndarray, lost: float) -> float:

@@ -5,6 +5,7 @@ In order of need: troubled links, proved faults, suspects, switches to watch, an
 
 import math
 from collections import Counter
+from functools import partial
 from itertools import islice
 from random import Random
 from typing import Any
@@ -32,12 +33,14 @@ from hopsight.localizer.search.streams import (
     HOMEWARD,
     ROUTED,
     SHORT_RUN,
+    TRACED,
     ZIGZAG,
     ZIGZAG_VISITS,
     Stream,
     Streams,
 )
 from hopsight.localizer.search.top_ups import TopUps
+from hopsight.localizer.search.traced import TracedFlows
 from hopsight.localizer.search.trial import Stage, Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import (
@@ -71,9 +74,10 @@ class Dispatcher:
     def __init__(self, evidence: Evidence, screen: Screen, trials: Trials, bounds: LossBounds) -> None:
         top_ups, self._slow_count = TopUps(evidence, bounds), SlowCount(evidence, screen, bounds)
         self._top_ups, self._faulty_links = top_ups, FaultyLinks(evidence)
+        self.traced = TracedFlows(evidence.site)
         self._shadows = ShadowStreams(evidence, screen, trials)
         self._evidence, self._screen, self._trials, self._site = evidence, screen, trials, evidence.site
-        self._streams, self._room, self._random = Streams(evidence, trials), Room(evidence), Random(0)
+        self._streams, self._room, self._random = Streams(evidence, trials, self.traced), Room(evidence), Random(0)
         self.avoided, self._ordered_at = Avoided(), -math.inf
         self._repeated_to = 0  # in the log
         self.needing_copies: list[int] = []  # its suspects whose mirrors are policed
@@ -99,7 +103,7 @@ class Dispatcher:
         self._rows, self._left = list[tuple](), site.rates.marked
         sighted = [stream for node in urgent for stream in streams.of_sighting(self._trials[node])]
         for stream, rate in zip(sighted, self._room.share_first(sighted).tolist(), strict=True):
-            self._rows.append(self._segment(stream, rate := min(rate, self._left / SEARCH_STEP)))
+            self._rows += self._segments(stream, rate := min(rate, self._left / SEARCH_STEP))
             self._left -= rate
         overdue, link_tests = streams.of_overdue(now), streams.of_links() + streams.of_side_links(now)
         first_rows = self._give_reserve(urgent, by_stage[Stage.followed], link_tests, fade)
@@ -128,7 +132,7 @@ class Dispatcher:
         beside = self._faulty_links.streams(self.avoided.switches + self.avoided.spared, now)
         self._give(beside, STEADY_SHARE, self._left / SEARCH_STEP)
         rows, limits = np.array(self._rows, SEGMENT), self._evidence.policers.limits
-        rows["key"][:first_rows] = FOR_NEW_PAGE
+        rows["key"][:first_rows] |= FOR_NEW_PAGE
         rows = pick(rows, np.argsort(rows["marked"] == 0, kind="stable"))  # as in any plan
         caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start).clip(1)
         racks = np.flatnonzero(np.isfinite(caps))
@@ -240,12 +244,21 @@ class Dispatcher:
         streams = [stream._replace(rate=scale * stream.rate) for stream in streams] if scale < 1 else streams
         given = self._room.share(streams, share_of_room, later).tolist()
         for stream, rate in zip(streams, given, strict=True):
-            self._rows.append(self._segment(stream, rate))
+            self._rows += self._segments(stream, rate)
             self._left -= rate
         return given
 
+    def _segments(self, stream: Stream, rate: float) -> list[tuple]:
+        if stream.kind != TRACED:
+            return [self._segment(stream, rate)]
+        runs, traffic, large = rate / stream.run / len(stream.flows), stream.cell // SORTS, bool(stream.cell & LARGE)
+        each = partial(segment, NICS, traffic=traffic, large=large, run=stream.run)
+        rows = np.array([each(nic, int(runs + self._random.random()), key=key) for nic, key in stream.flows], SEGMENT)
+        rows["stride"] = 0
+        return list(rows.tolist())
+
     def _segment(self, stream: Stream, rate: float) -> tuple:
-        site, (kind, node, _, cell, run, port, marked) = self._site, stream
+        site, (kind, node, _, cell, run, port, marked, _) = self._site, stream
         runs, every = (
             int(rate / run + self._random.random()),
             1 if run == SHORT_RUN and rate > 2 * WATCH_RATE else EVERY_MS,

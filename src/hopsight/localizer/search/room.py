@@ -8,7 +8,7 @@ import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
-from hopsight.localizer.search.streams import CROSSING, ROUTED, ZIGZAG, ZIGZAG_VISITS, Stream
+from hopsight.localizer.search.streams import CROSSING, ROUTED, TRACED, ZIGZAG, ZIGZAG_VISITS, Stream
 from hopsight.localizer.tuning import LIMIT_SHARE, SMALL_SHARE, WATCH_RATE
 from hopsight.topology.fabric import EGRESS_ALL, EGRESS_EDGE
 from hopsight.topology.graph import LOWER, UPPER, ports_of
@@ -95,6 +95,9 @@ class Room:
 
     def _loads(self, kind: int, node: int, heeded: int) -> tuple[np.ndarray, np.ndarray]:
         """The limits that a stream of that kind meets, and how much of each one of its probes takes."""
+        if kind == TRACED:  # its flows part at once, above the switch and below
+            own = np.array([COPIES * len(self._is_limited) + node])[np.isfinite(self._left[COPIES, [node]])]
+            return own, np.ones(len(own))
         nodes, visits = self._visits(kind, node)
         if kind != ROUTED and (is_out := self._is_avoided[nodes] & (nodes != node)).any():
             levels = self._graph.level[nodes]

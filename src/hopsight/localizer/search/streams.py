@@ -18,13 +18,15 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_WAY, PROBES, RUNS, WAY
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.elsewhere import ports_of_part
+from hopsight.localizer.inference.even_uplinks import needs_count_by_uplink
 from hopsight.localizer.inference.full_size import FULL_SIZE, takes_only_full_size
 from hopsight.localizer.inference.last_uplink import only_looped_uplink
 from hopsight.localizer.inference.neighbours import hidden_links
-from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
+from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.search.followed import OVER_ODDS, Followed
 from hopsight.localizer.search.retest import like_the_lost
 from hopsight.localizer.search.screen import LOUDER
+from hopsight.localizer.search.traced import TracedFlows
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import (
@@ -54,9 +56,9 @@ from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER
 CONTROL_TORS = 4  # chosen: racks to which routed controls are sent
 TOR_DRAWS = 8  # chosen: tries for a rack that probes still reach
 # To a ToR's hosts; down to a switch and back; three times through it; to it and to others of its level in turn; from
-# it by way of a switch above, over that one's port; down to it, and routed home.
-ROUTED, BOUNCED, CROSSING, ZIGZAG, DETOUR, HOMEWARD = range(6)
-HASHED = ROUTED, HOMEWARD  # the kinds that spread over the members of a bundle
+# it by way of a switch above, over that one's port; down to it, and routed home; to hosts, on flows known to cross it.
+ROUTED, BOUNCED, CROSSING, ZIGZAG, DETOUR, HOMEWARD, TRACED = range(7)
+HASHED = ROUTED, HOMEWARD, TRACED  # the kinds that spread over the members of a bundle
 FIRST_DOSE_S = 0.45  # derived: at the full rate, the probes that clear a strong suspect or all but prove its fault
 ZIGZAG_VISITS = 4
 SHORT_RUN = 2  # an outage takes a run of any length as one, so it is found by many short ones
@@ -70,11 +72,13 @@ class Stream(NamedTuple):
     run: int = RUN
     port: int = NONE
     marked: bool = True
+    flows: tuple[tuple[int, int], ...] = ()  # if it is TRACED
 
 
 class Streams:
-    def __init__(self, evidence: Evidence, trials: Trials) -> None:
+    def __init__(self, evidence: Evidence, trials: Trials, traced: TracedFlows | None = None) -> None:
         self._evidence, self._trials, self._site, self._random = evidence, trials, evidence.site, Random(0)
+        self._traced = traced
 
     def of_trial(self, trial: Trial, now: float) -> list[Stream]:
         """A fault that is not kept apart is probed for its end only once the weighed one has stopped losing."""
@@ -133,6 +137,7 @@ class Streams:
         short = 1 if is_whole else FOCUS if trial.stage is Stage.lingering else 0 if trial.is_promising else 1 - FOCUS
         if is_whole and self._may_be_deep_queue(trial):
             short = 1 / 2 if self._is_policed(trial.node) else (1 - FOCUS) / 2  # as many short ones either way
+            short = FOCUS if lead is not None and needs_count_by_uplink(self._evidence.known, lead) else short
         if lead is not None and lead["events"] > ENOUGH / 2 and trial.wait is Wait.rival and link is None:
             aim = Aim(aim.way, aim.cell, NONE, aim.side)  # more by that port would only outweigh the controls
         is_large = aim.cell & LARGE
@@ -355,6 +360,9 @@ class Streams:
             is_pinned = aim.port != NONE and not is_at_host and self._can_loop(node)
             if trial and not aim.cell & PINNED:
                 is_pinned &= not any(it is not None and it["sort"] == FULL_SIZE for it in (trial.lead, trial.fault))
+            if not is_pinned and not is_at_host and run == RUN and (flows := self._traced_flows(node, aim)):
+                rate = rate if aim.port == NONE else min(rate, 2 * WATCH_RATE)  # its far end copies them all too
+                return Stream(TRACED, node, rate, aim.cell, run, flows=flows)
             if not is_pinned:
                 is_weak = trial and trial.stage in (Stage.quiet, Stage.lingering)
                 tor = self._reached_tor_below(node) if is_weak else self._tor_below(node)
@@ -362,6 +370,19 @@ class Streams:
         is_above = aim.way == BOUNCE or self._is_tor(node)
         port = aim.port if aim.port != NONE and (not is_above or side_of(graph, aim.port) == UPPER) else NONE
         return Stream(BOUNCED if is_above else CROSSING, node, rate, aim.cell, run, port)
+
+    def _traced_flows(self, node: int, aim: Aim, but: int = NONE) -> tuple[tuple[int, int], ...]:
+        """Only where few of a rack's probes would cross the place, and for random loss. Whatever takes whole runs is
+        placed by how evenly routing spreads them."""
+        graph, trial = self._site.graph, self._trials.get(node)
+        if self._is_tor(node) or (aim.port != NONE and self._is_tor(graph.peer[aim.port])):
+            return ()  # they would all cross one ToR, whose mirror copies each twice
+        ways, lower = self._site.ways[aim.port] if aim.port != NONE else 1, node
+        while lower < self._site.fabric.first_tor:
+            ways *= width(graph, lower := int(graph.peer[ports_of(graph, lower, LOWER)[0]]), UPPER)
+        leads = [it for it in (trial.lead, trial.fault) if it is not None and it["events"] > 1] if trial else []
+        is_random = all(it["pattern"] == RANDOM and it["rate"] < GROSS_LOSS for it in leads)
+        return self._traced.through(node, aim, but) if self._traced and is_random and ways > SEARCH_STEP else ()
 
     def through(self, node: int, aim: Aim, rate: float, run: int) -> list[Stream]:
         """If one port is suspected, then half go by the others. Pinned ones that cross a bundle get company."""
@@ -391,7 +412,10 @@ class Streams:
                 [*ports_of(graph, graph.owner[far_port], side_of(graph, far_port))],
             )
             port = self._random.choice([port for port in others if port != far_port] or [NONE])
-            if peer < switches:
+            is_unlooped = peer < switches and not self._can_loop(peer)
+            if is_unlooped and (flows := self._traced_flows(peer, Aim(aim.way, aim.cell), node)):
+                streams.append(Stream(TRACED, peer, rate, aim.cell, run, flows=flows))
+            elif peer < switches:
                 way = BOUNCE if self._may_die_as_they_turn(trial, peer) else ACROSS
                 streams.append(self.aimed(peer, Aim(way, aim.cell | PINNED, port), rate, run))
                 streams += self._hashed_control(trial.lead, port, aim.cell, rate, run)
@@ -411,6 +435,8 @@ class Streams:
                 streams += beside
             elif lower < switches and self._can_loop(lower):
                 streams.append(Stream(ZIGZAG, lower, rate / (2 - (trial.wait is Wait.rival)), aim.cell, run))
+            elif not self._can_loop(node):
+                streams += self._through_twins(node, aim, rate, run)
             if not aim.cell & PINNED and lower == node and self._can_loop(node):
                 streams.append(Stream(BOUNCED, node, rate, aim.cell, run))
         is_at_hosts = self._is_tor(node) and rival == node and aim.way == DOWN and trial.wait is Wait.rival
@@ -432,6 +458,17 @@ class Streams:
         elif run == SHORT_RUN and aim.way == BOUNCE:
             streams.append(Stream(ROUTED, node, rate, aim.cell, run))
         return streams
+
+    def _through_twins(self, node: int, aim: Aim, rate: float, run: int) -> list[Stream]:
+        """Routed probes that meet its neighbours on the aim's side, and come to them by other switches. The
+        suspect's own are most of what those neighbours get, so nothing else shows that they do not all lose alike."""
+        graph = self._site.graph
+        peer = self._random.choice(graph.peer[ports_of(graph, node, aim.side)].tolist())
+        twins = graph.peer[ports_of(graph, peer, 1 - aim.side)].tolist() if peer < len(self._site.fabric) else []
+        if len(twins := [twin for twin in twins if node != twin < len(self._site.fabric)]) <= CONTROL_TORS:
+            return []
+        twins, like = self._random.sample(twins, CONTROL_TORS), Aim(aim.way, aim.cell & ~PINNED)
+        return [self.aimed(twin, like, min(rate / CONTROL_TORS, 2 * WATCH_RATE), run) for twin in twins]
 
     def _may_die_as_they_turn(self, trial: Trial, peer: int) -> bool:
         """Heavy loss of the loopbacks that turn at a link's lower end. Only others that turn there can clear it."""

@@ -72,8 +72,8 @@ class TopUps:
         unmarked ones that they need."""
         evidence, is_covered = self._evidence, self._is_covered
         is_covered[: self._tors.start] = bool(self._site.scope.folding)
-        is_covered[self._tors] = is_possible.all(axis=0)
-        is_covered &= evidence.can_loop & np.isinf(evidence.policers.limits[LOOPBACKS])
+        is_covered[self._tors] = is_possible[0]
+        is_covered &= evidence.is_below_closed | (evidence.can_loop & np.isinf(evidence.policers.limits[LOOPBACKS]))
         is_covered &= evidence.mirrors.shares.max(axis=(1, 2)) < LOSSY_SHARE
 
 

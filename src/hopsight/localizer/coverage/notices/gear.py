@@ -77,9 +77,8 @@ class Gear:
         must pass it. A neighbour must show that it would have taken them on."""
         evidence, fabric, graph = self._evidence, self._site.fabric, self._site.graph
         # A top switch's link to one of the probers may get too few loopbacks to read as shut. Those below it will do.
-        nodes = np.array(
-            sorted({*(node for node in evidence.refusing if node < len(fabric)), *self._closed_tops()}), int
-        )
+        refusing = (node for node in evidence.refusing if node < len(fabric))
+        nodes = np.array(sorted({*refusing, *evidence.closed_tops, *self._closed_tops()}), int)
         if not len(nodes):
             return nodes
         is_mute = evidence.baselines.is_short_of_replies(MUTE_SHARE) & ~evidence.baselines.has_late_replies()

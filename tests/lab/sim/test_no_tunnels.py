@@ -1,0 +1,84 @@
+"""A wide fabric in which no switch ends IP-in-IP, so that only probes to hosts can test it."""
+
+import numpy as np
+import pytest
+
+from hopsight_lab.record.record import NULL, Record
+from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.sim.findings import findings_of
+from hopsight_lab.sim.simulation import Simulation
+from hopsight_lab.sweep.large_fleet import every_fleet_is_large
+
+FABRIC = {"pods": 3, "tors_per_pod": 8, "leaves_per_pod": 8, "spines_per_plane": 4, "borders": 3, "hosts_per_tor": 12}
+NO_IP_IN_IP = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
+POLICED = {"at": 0, "kind": "mirror_limit", "switch": "*", "per_second": 20_000, "burst": 2000}
+
+
+def run(seconds: float, *events: dict, gear: dict = NO_IP_IN_IP, until_paged: bool = False) -> Record:
+    fields = {"duration": seconds, "fabric": FABRIC | {"erspan": 1}, "events": [gear, *events]}
+    with every_fleet_is_large():
+        simulation = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1}}))
+        alerts = simulation.ledger.alerts
+        return simulation.run(
+            until=seconds, is_over=lambda: until_paged and any(event.severity == "critical" for _, event in alerts)
+        )
+
+
+def loopbacks_by_second(record: Record) -> np.ndarray:
+    """Of those in the record, which has all that a switch dropped and a sample of the others."""
+    return np.bincount(record.wire.sent_at[record.wire.nic == NULL].clip(0).astype(int))
+
+
+@pytest.fixture(scope="module")
+def sound() -> Record:
+    return run(10)
+
+
+def test_loopbacks_fall_to_a_trickle_in_three_seconds(sound: Record) -> None:
+    sent = loopbacks_by_second(sound)
+    assert sent[0] > 10_000
+    assert sent[3:].max() < 1000
+
+
+def test_its_tors_earn_healthy_and_what_is_untested_is_said(sound: Record) -> None:
+    last = sound.coverage[-1]
+    assert last.not_healthy == {name for name in sound.layout.switches if not name.startswith("tor")}
+    assert any("large packets on their way up" in text for text in last.caveats)
+    assert ("decap_limited", "border-0") in last.notices
+
+
+def test_so_they_do_after_a_prober_restarts() -> None:
+    record = run(21, {"at": 6, "for": 1, "kind": "kill", "process": "prober-1"})
+    assert not any(name.startswith("tor") for name in record.coverage[-1].not_healthy)
+    assert loopbacks_by_second(record)[10:].max() < 1000
+
+
+def test_loopbacks_are_sent_again_once_one_comes_home() -> None:
+    assert loopbacks_by_second(run(5, gear=NO_IP_IN_IP | {"for": 1.5}))[4] > 2000
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        {"switch": "spine-2-1", "rate": 0.001, "direction": "down", "stage": "egress"},
+        {"switch": "leaf-1-3", "rate": 0.001, "direction": "up", "stage": "ingress"},
+        {"switch": "tor-1-3", "rate": 0.001, "direction": "up", "stage": "egress"},
+        {"switch": "tor-1-3", "rate": 0.01, "direction": "up", "stage": "egress", "burst_ms": 2},
+    ],
+    ids=["spine", "leaf", "tor", "outages of replies"],
+)
+def test_quiet_loss_is_paged_in_time_behind_policed_mirrors(fault: dict) -> None:
+    record = run(13, POLICED, {"at": 3, "kind": "loss"} | fault, until_paged=True)
+    assert {alert.switch for alert in record.claims if alert.severity == "critical"} == {fault["switch"]}
+    assert not findings_of(record).false_alerts
+
+
+def test_outages_of_replies_at_one_leaf_are_not_put_on_its_tors() -> None:
+    fault = {"switch": "leaf-1-3", "rate": 0.1, "direction": "up", "stage": "ingress", "burst_ms": 2}
+    record = run(10, {"at": 3, "kind": "loss", "eats_mirror": True} | fault)
+    assert {alert.switch for alert in record.claims} <= {"leaf-1-3"}
+
+
+def test_a_dead_spine_is_paged() -> None:
+    record = run(13, {"at": 3, "kind": "switch_down", "switch": "spine-2-1"}, until_paged=True)
+    assert [alert.switch for alert in record.firing] == ["spine-2-1"]
