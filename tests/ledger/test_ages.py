@@ -92,6 +92,15 @@ def test_each_record_stays_for_its_time_whatever_its_writers_clock_said(node, sk
     assert node.kept() == {}
 
 
+def test_a_removed_labels_hosts_are_kept_for_as_long_as_the_timeline(node):
+    for hosts in (("a", "b"), ()):
+        assert node.labels.write(Label(name="job=1", hosts=hosts, by="me", at=1), node.stores.ledger.revision())
+    node.run_for(days=6.8)
+    assert [change.lost for change in node.labels.histories(["job=1"])["job=1"].changes] == [("a", "b")]
+    node.run_for(days=0.3)
+    assert node.names(keys.LABEL_CHANGE) == []
+
+
 def test_a_curve_goes_after_its_retention_unless_its_alert_is_open(node):
     assert node.stores.ledger.append_alert(node.stores.alert("open", 1))
     node.draw_curve("ended", time.time())

@@ -39,7 +39,7 @@ class Retention:
         ages.leave_mark(self._etcd)
         TimelineStore(self._etcd).expire(self._kept_s)
         verifications.expire(self._etcd, self._kept_s)
-        self._labels.expire()
+        self._labels.expire(self._kept_s)
         self._tracker.curves.expire(self._etcd, self._tracker.confirmed_alerts().open, self._kept_s)
         forget_old_works(self._etcd)
         expire_labels(self._etcd, self._tracker.confirmed_alerts().open, self._kept_s)

@@ -1,7 +1,7 @@
 """Records on the way to a repair: labels, maintenance of links, verifications and delays. No I/O."""
 
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 from pydantic import BaseModel, Field
@@ -16,6 +16,25 @@ SENT, LOST, UNANSWERED = COUNTS = range(3)  # the last axis of a verification's 
 class Label(Signed, frozen=True):
     name: str = Field(description="KEY=VALUE")
     hosts: tuple[str, ...] = Field(description="none once it has been removed")
+    began: float | None = Field(None, description="when it was first given, if it has been set again since")
+
+    @property
+    def start(self) -> float:
+        return self.at if self.began is None else self.began
+
+
+class LabelChange(BaseModel, frozen=True):
+    """Of a label that had hosts. At its removal it loses them all."""
+
+    at: float
+    began: float = Field(description="the label's `start`")
+    gained: tuple[str, ...]
+    lost: tuple[str, ...]
+
+
+class LabelHistory(NamedTuple):
+    present: Label | None
+    changes: list[LabelChange]  # the oldest first
 
 
 class Work(Maintenance):

@@ -52,6 +52,9 @@ def between(
     file: HostsFile = None,
     since: Since = "",
     until: Until = "",
+    during: Annotated[
+        str, typer.Option(metavar="KEY=VALUE", help="The span of this label; and its hosts, if you give none.")
+    ] = "",
     apis: Apis = None,
     config_file: ConfigFile = LOCAL_CONFIG,
     as_json: AsJson = False,
@@ -60,9 +63,9 @@ def between(
     from hopsight.api.repair.client import RepairClient
     from hopsight.cli import answers, display
 
-    given, times = hosts_given(hosts, file), _times(since, until)
+    given, (start, end) = hosts_given(hosts or [during] * bool(during and not file), file), _times(since, until)
     with connect(apis, config_file) as client:
-        report = RepairClient(client).between(given, *times)
+        report = RepairClient(client).between(given, start, end, during)
     (display.show_json if as_json else answers.show_between)(report)
 
 

@@ -57,6 +57,7 @@ MAINTENANCE_LEFT = b"hopsight/maintenance-left/"  # api node -> Note: see repair
 MAINTENANCE_CHANGED = b"hopsight/maintenance-changed/"  # either name -> nothing; put at each start and end
 
 LABEL = b"hopsight/label/"  # KEY=VALUE -> Label
+LABEL_CHANGE = b"hopsight/label-change/"  # KEY=VALUE, NUL, a slash and a number -> LabelChange
 LABELS_CHANGED = b"hopsight/labels-changed"  # a new value at each change
 TIMELINE = b"hopsight/timeline/"  # width/start/fingerprint -> Stretch: see repairs/timeline.py
 TIMELINE_SWITCHES = b"hopsight/timeline-switches/"  # fingerprint -> a hash of each switch's name and wiring

@@ -88,6 +88,26 @@ def test_a_label_is_seen_at_once_at_the_other_node_and_a_late_write_does_not_und
     assert (late.status_code, run("between job=4711")) == (409, (2, "there is no probed host or label job=4711"))
 
 
+def test_a_past_job_means_its_own_hosts_and_span_at_any_node(run, nodes):
+    moments = [time.time()]
+    for words in ("set job=7 host-0-1-0 host-0-1-1", "set job=7 host-0-1-1 host-0-2-0", "remove job=7"):
+        assert run(f"labels {words}")[0] == 0
+        moments += [time.time(), time.sleep(0.01) or time.time()]
+    spans = [(moments[0] - 9, moments[0]), moments[1:3], moments[3:5], (moments[1], moments[6])]
+    assert [nodes[1].between(["job=7"], *map(str, span)).hosts for span in spans] == [2, 2, 2, 3]
+    assert nodes[1].between(["job=7,host-0-2-0"], *map(str, moments[1:3])).hosts == 3
+    whole = json.loads(run("between --during job=7 --json")[1])
+    assert (whole["hosts"], whole["labels"]["job=7"]) == (3, 3)
+    assert moments[0] < whole["since"] < moments[1] and moments[4] < whole["until"] < moments[5]
+
+    assert run("labels set job=7 host-1-1-0")[0] == 0  # the number is used again
+    assert nodes[1].between(["job=7"], during="job=7").hosts == 1
+    assert nodes[1].between(["job=7"], str(moments[1]), str(moments[6])).hosts == 3
+    assert run(f"between job=7 --since {moments[5]} --until {moments[6]}")[0] == 2
+    assert run("between --during job=8") == (2, "no host has or had the label job=8")
+    run("labels remove job=7")
+
+
 def test_an_inventory_as_a_spreadsheet_saves_it_replaces_the_labels_of_its_keys(run, tmp_path):
     run("labels set owner=old tor-0-0")
     (table := tmp_path / "hosts.csv").write_bytes(

@@ -54,8 +54,8 @@ class RepairClient:
             "DELETE", f"/labels/{in_path(name)}", BULK_PATIENCE_S, params=self._as_of("/labels", name=name)
         )
 
-    def between(self, hosts: Sequence[str], since: str = "", until: str = "") -> BetweenReport:
-        query = {"hosts": hostlist.fold(hosts), "since": since, "until": until}
+    def between(self, hosts: Sequence[str], since: str = "", until: str = "", during: str = "") -> BetweenReport:
+        query = {"hosts": hostlist.fold(hosts), "since": since, "until": until, "during": during}
         if len(urlencode(query, doseq=True, errors="replace")) > MOST_QUERY_BYTES:
             raise BadInput("that is too many names for one question: give them a label, and ask for that")
         return BetweenReport.model_validate(self._read("/between", **query))

@@ -11,7 +11,7 @@ from fastapi.responses import PlainTextResponse
 from hopsight.api import metrics
 from hopsight.api.auth import Caller
 from hopsight.api.readers.turns import LISTS, OUTSIDE, PAGES, QUESTIONS, SPANS
-from hopsight.api.repair import between, happenings, timeline
+from hopsight.api.repair import between, happenings, past_labels, timeline
 from hopsight.api.repair.absences import exposed_places
 from hopsight.api.repair.labels import NO_IPV6, Labels
 from hopsight.api.repair.paths import Paths
@@ -121,11 +121,18 @@ def is_it_the_network(
     ],
     since: Time = "",
     until: Time = "",
+    during: Annotated[str, Query(max_length=200, description="a label, for the span from its start to its end")] = "",
 ) -> BetweenReport:
-    """Is it the network? What was seen on the paths among these hosts: now, or from `since` on."""
-    span = _span(node, since, until) if since or until else None
+    """Is it the network? What was seen on the paths among these hosts: now, or from `since` on. A label then means the
+    hosts that had it at the time."""
+    if during and (since or until):
+        raise BadQuestion("during: give that, or `since` and `until`")
+    span = _span(node, since, until) if since or until else _span_of_label(node, during) if during else None
     picture, alerts = (node.tracker.picture(), node.tracker.alerts) if span else node.tracker.confirmed_picture()
     known = node.repairs.fresh_labels(picture)
+    if span:
+        histories = node.repairs.label_store.histories(past_labels.labels_named(known, hosts))
+        known = past_labels.as_during(known, histories, span)
     if not len((chosen := known.select(hosts)).hosts):
         raise NotFound(_none_of(chosen.unknown))
     if not span:
@@ -134,6 +141,14 @@ def is_it_the_network(
     paths = Paths(known.wiring, chosen.hosts, chosen.uppers, chosen.unprobed)
     seen = node.repairs.seen_in(known.wiring, paths.switches | paths.hosts, span, paths.meets)
     return between.answer(known, chosen, paths, seen, span, is_stale=False)
+
+
+def _span_of_label(node: ApiNode, name: str) -> tuple[float, float]:
+    if not (life := past_labels.life_of(node.repairs.label_store.histories([name])[name])):
+        raise NotFound(f"no host has or had the label {name}")
+    if not life[0] < (end := min(life[1], node.repairs.note())):
+        raise BadQuestion(f"during: by this node's clock, {name} has lasted no time")
+    return life[0], end
 
 
 def _span(node: ApiNode, since: str, until: str) -> tuple[float, float]:
