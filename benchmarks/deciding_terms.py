@@ -26,7 +26,7 @@ from typing import Any
 import numpy as np
 
 CHECKED = {  # by module, besides all of `doubts`. Only that calls them
-    "located": ["is_placed"],
+    "located": ["is_placed", "_are_not_far_ends", "_are_not_one_neighbours", "_are_not_further_on", "_are_inside"],
     "link_faults": ["may_be_on_more_links", "is_left_to_far_end"],
     "look_alikes": ["is_like_a_deep_queue", "may_still_forward", "rests_on_unwitnessed_runs"],
     "stopped": ["may_be_flapping", "is_switched_off", "were_bound_for_the_dead", "were_lost_with_their_pod"],

@@ -77,6 +77,31 @@ The new seeds brought one false page that no veto held back ([W30](bugs/W30.md))
 The table's other order of waiting moved the draws of `test_piled_up_trouble`'s case 63101012, and showed an older hole. A spine that is off, beside a faulty twin that the topology lacks, was held back only while replies went round it.
 Once it was back, its old losses paged it. They now count for nothing (`Evidence.gone_round_at`).
 
+## Folding the rules behind the doubts
+
+Each family below said one thing in several ways, and is now one rule.
+
+| deleted | what covers its case |
+| --- | --- |
+| `_only_link`, `_link_in_view`, `_worst_link`, `weigh_as_rivals_link` | `one_link.weigh_as_link`: where a whole switch cannot be proved, the link with the most losses is weighed, if no other can show a loss or it loses far more than they do |
+| `_only_way_in`, `weigh_as_one_link` | `one_link.on_sole_link`: a proved fault whose many losses all lie on one link is that link's. It now looks at the way in too |
+| `is_link_clear`, `spares_loopbacks`, `spares_routed_probes`, and their three callers in `located.py` | `one_link.spares_other_ways`: a link takes all probes alike, so it is sound if it spares those that go another way through the switch. It keeps the vetoes of all three, and asks for 8 losses where one asked for 4 |
+| two counts of echoes from further on | `controls.echoes_at` |
+| `has_counted_a_gap`, `is_misled_by_a_gap`, `Trial.was_dark` | `spans_start_of_gaps`: a count that began before its mirror was known to have gaps begins again |
+| the test against a queue that drops 75%, which slow outages got | the test against one that drops 90%, which only fast ones got. A queue that dropped 92% was paged as an outage on one seed in four |
+| `_settle` | the same step as `_fit` |
+
+`is_placed` is now three questions: could the far end of the link, one known neighbour, or an unknown next hop have had the loss? `best_weighing` is two short tables of steps.
+
+Of 350 simulations and hand-built tests near these rules, 15 failed with the folds. Ten of those failed without them too.
+
+**One veto from the first table came back.** Loopbacks that had just begun to pass did clear a link of earlier losses, and `is_side_clear` did not cover that ([one set of rules](one-set-of-rules.md#measured)).
+
+**The folds saved about 120 lines, where 2,500 were hoped for.** The guess was that the many small files repeat each other. Mostly they do not: each has a control for a case that no other control meets, such as
+a ToR without IP-in-IP or a leaf with one spine. A general rule must keep every veto of the rules that it replaces, and comes out nearly as long.
+
 ## Left to try
 
-`is_placed` is still one function of 70 lines with four exceptions, each of which lets through two to 22 runs' true faults. It should become one question: was each place that could have had this loss probed, and spared?
+- Six files put routed runs on a link by counting what passed (`uplinks`, `gaps`, `full_size`, `members`, `twins`, `even_uplinks`; 830 lines). One table of routing's choices, by class and size, could serve all. It would change every run without IP-in-IP.
+- `flows.py` tells a black hole by a dozen thresholds on 17 counters. One likelihood ratio over a repeat's three fates might do.
+- `_by_telling_part`, `_is_on_both_sides`, `_without_uplinks` and `is_count_misled` did not fire once in about 220 simulations. Each has a case that no other rule covers, so they stay.

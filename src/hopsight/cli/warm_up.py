@@ -216,8 +216,8 @@ def warm_up_sightings(watch: Watch) -> None:
 
 def warm_up_controls(evidence: Evidence) -> None:
     fault, rows = np.zeros(1, FAULT)[0], np.zeros(1, ROW)
-    controls.is_side_clear(evidence.known, evidence.mirrors.shares, fault, rows[0]["path"][0], 0.0, rows, 0.0, False)
-    controls.is_link_clear(evidence.known, evidence.mirrors.shares, fault, rows[0]["path"][0], 0.0, rows, 0.0)
+    controls.is_side_clear(evidence.known, evidence.mirrors.shares, fault, rows[0]["path"][0], 0.0, rows, False)
+    controls.echoes_at(evidence.mirrors.shares, rows[0]["path"][0], rows)
     fabric, mirrors = evidence.site.fabric, evidence.mirrors
     echoes.may_be_echoes(fabric.egress, fabric.partner, mirrors.shares, mirrors.measured_at, 0, rows, rows)
     controls.lost_at_hosts(fault, rows, 0.0)

@@ -60,7 +60,8 @@ class Cuts:
         self._seen_at[nodes[which, seen_at[which]]] = now
 
     def review(self, would_show_death: Callable[[], np.ndarray], late_reply_at: np.ndarray, now: float) -> None:
-        """Both arrays are for each node. A late reply shows that its ToR forwards, though it makes no copies."""
+        """Finds the cuts. A late reply shows that its ToR forwards, though it makes no copies. Both arrays are by
+        node."""
         for endings in (self._last_seen, self._bound_for):
             for node in [node for node, ending in endings.items() if ending.until < now - SILENT_S]:
                 del endings[node]

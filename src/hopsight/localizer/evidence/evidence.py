@@ -16,7 +16,7 @@ from hopsight.localizer.evidence.history import History
 from hopsight.localizer.evidence.known import ANY, Known, explain
 from hopsight.localizer.evidence.link_counts import State, worst_link
 from hopsight.localizer.evidence.links import Links
-from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, near_hops, observe, weight_of
+from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, hops_at, last_hops, near_hops, observe, weight_of
 from hopsight.localizer.evidence.members import Members
 from hopsight.localizer.evidence.mirrors import SPAN_S, Mirrors
 from hopsight.localizer.evidence.nearly_dead import NearlyDead
@@ -144,7 +144,7 @@ class Evidence:
                 self.unweighed.add(far)
             if len(short := rows.take(_short_of_silent_hosts(rows))):
                 self.short_of_tor.add(short)
-                tors = short["path"]["node"][np.arange(len(short)), short["loss"]["outward_hops"]]
+                tors = hops_at(short, short["loss"]["outward_hops"])["node"]
                 self._short_since[tors[self._short_since[tors] < self.mirrors.working_at[tors]]] = now
                 self.starved.add(short, sent_at)
         return rows
@@ -246,12 +246,12 @@ class Evidence:
 
     def share_answering(self, fault: np.void, now: float) -> float:
         """Of the probes for the hosts behind a ToR's fault, the share whose loss would be told just now."""
-        graph, port, logged = self.site.graph, int(fault["port"]), self.log.since(0)
+        graph, port = self.site.graph, int(fault["port"])
         if port == NONE or graph.far_port[port] != NONE:
             share = float(self.baselines.telling[fault["node"] - self.site.fabric.first_tor])
             return share * (share > SMALL_SHARE)
         nics = np.flatnonzero(graph.nic_port == port)
-        lately = logged["loss"][np.searchsorted(logged["at"], now - SILENT_S) :]
+        lately = self.log.after(now - SILENT_S)["loss"]
         is_slow = np.isin(lately["nic"][lately["flags"] & SLOW_HOST > 0], nics).any()
         return float(not (is_slow or self.baselines.is_unheard(nics).any()))
 
@@ -267,18 +267,18 @@ class Evidence:
     def lost_below(self, fault: np.void, rows: np.ndarray, now: float) -> np.ndarray:
         """For each row: whether it may be of a reply on its way up to it, whose next hop no copy showed. The last copy
         is further back by each switch below it that sends none; if the ToR is one, it is of the probe."""
-        graph, port, every = self.site.graph, int(fault["port"]), np.arange(len(rows))
+        graph, port = self.site.graph, int(fault["port"])
         ports, dark = ports_of(graph, int(fault["node"]), LOWER), list[int]()
         below = graph.peer[[port] if port in ports else ports].tolist()
         for node in below:  # which grows
             if node < self.site.nodes and node not in dark and not self.mirrors.is_heard(now, node):
                 dark.append(node)
                 below += graph.peer[ports_of(graph, node, LOWER)].tolist()
-        last, turn, nodes = rows["path"][every, rows["seen_at"]], rows["loss"]["outward_hops"], rows["path"]["node"]
+        last, turn = last_hops(rows), rows["loss"]["outward_hops"]
         left_by, is_routed = last["ports"][:, LEAVING], rows["loss"]["nic"] >= 0
         is_unseen = (left_by == NONE) | (np.isin(graph.peer[left_by], dark) & is_routed)
         is_going_up = np.isin(last["node"], below) & (last["way"] == UP)
-        is_to_dark = np.isin(nodes[every, turn], dark) & (rows["seen_at"] < turn) & is_routed
+        is_to_dark = np.isin(hops_at(rows, turn)["node"], dark) & (rows["seen_at"] < turn) & is_routed
         return np.asarray(is_unseen & (is_going_up | is_to_dark))
 
     def only_looks_shut(self, fault: np.void) -> bool:

@@ -7,7 +7,7 @@ import numpy as np
 
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import DEAD_FLOW, PINNED, UNMARKED
-from hopsight.localizer.evidence.known import Known, acts_at, known_rate, unnamed_rate
+from hopsight.localizer.evidence.known import Known, acts_at, changed, known_rate, unnamed_rate
 from hopsight.localizer.evidence.link_counts import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHORT_ROW, LossLog, near_hops, shortened, take, weight_of
 from hopsight.localizer.evidence.places import LEAVING
@@ -67,21 +67,20 @@ class Flows:
 
     def lost_through(self, node: int, since: float) -> np.ndarray:
         """The lost unmarked probes whose path crosses that switch, and that no other switch's known fault explains."""
-        rows = self._log.since(0)
-        rows = rows[np.searchsorted(rows["at"], since) :]
+        rows = self._log.after(since)
         nodes = rows["path"]["node"]
         is_on_path = (nodes != NONE) & (np.arange(nodes.shape[1]) < rows["hops"][:, None])
         is_faulty = (self._known.faults["rate"][nodes] > 0) & (nodes != node)
         return take(rows, (is_on_path & (nodes == node)).any(axis=1) & ~(is_on_path & is_faulty).any(axis=1))
 
     def count_afresh(self, node: int, now: float) -> None:
-        """For a fault that has just become known."""
+        """Starts a new tally for a fault that has just become known."""
         since, last = now - 2 * SILENT_S, self._tallies.get(node)
         loudest = last.loudest if last and last.until > since else 0.0
         self._tallies[node] = _Tally(since, now + ACTIVE_S, loudest, known_at=now)
 
     def forget_black_hole(self, node: int, now: float) -> None:
-        """Its alert has been changed to `loss`. The flows that died before would keep calling it one again."""
+        """Starts a new tally once the alert has been changed to `loss`, or the old deaths would change it back."""
         if (last := self._tallies.get(node)) and (last.is_black_hole or last.is_so_lately):
             self._tallies[node] = _Tally(now, now + ACTIVE_S, last.loudest, known_at=now)
 
@@ -92,19 +91,19 @@ class Flows:
         return len(tally.moments) < (2 * LEAST_EVENTS if tally.is_black_hole or tally.halved else LEAST_EVENTS**2)
 
     def rules_out_black_hole(self, node: int) -> bool:
-        """Too few repeats show nothing either way."""
+        """Whether enough of the node's lost flows have got through again. Too few show nothing either way."""
         tally = self._tallies.get(node)
         return bool(
             tally and (tally.survived > WIDE_MARGIN * (tally.died + 1) or tally.halved > 1 + tally.died / WIDE_MARGIN)
         )
 
     def is_surely_random(self, node: int) -> bool:
-        """It has taken just one probe of several repeats, or very many of its lost flows in a row have got through."""
+        """Whether it has taken just one probe of several repeats, or very many lost flows in a row have got through."""
         tally = self._tallies.get(node)
         return bool(tally and (tally.thinned >= LEAST_THINNED or tally.survived_in_a_row > LEAST_IN_A_ROW))
 
     def has_stopped_killing(self, node: int) -> bool:
-        """It still loses probes, and their flows now all get through again. The earlier deaths would outvote them."""
+        """Whether it still loses probes, but their flows now all get through. The earlier deaths would outvote them."""
         tally = self._tallies.get(node)
         return bool(tally and tally.survived_in_a_row > LEAST_IN_A_ROW and tally.survived_at > tally.died_at + SILENT_S)
 
@@ -114,13 +113,12 @@ class Flows:
     def is_black_hole(
         self, fault: np.void, by_runs: bool, now: float, by_flows: bool = False, is_unlike: bool = False
     ) -> bool:
-        """Unless the fault takes whole runs, flows that all die on one link may be dying at its far end; and so may
-        those runs, if that is a black hole. It goes `by_flows` if it takes routed runs whole and loopbacks one by one,
-        as no outage does."""
+        """Whether the fault kills its flows again. Unless it takes whole runs, flows that all die on one link may be
+        dying at its far end; and so may those runs, if that is a black hole. It goes `by_flows` if it takes routed runs
+        whole and loopbacks one by one, as no outage does."""
         rows, rate = self._log.since(0), float(fault["rate"])
         tally = self._tallies.setdefault(int(fault["node"]), _Tally(now - SILENT_S, now + ACTIVE_S))
-        fault = np.array([fault])[0]
-        fault["sort"] &= ~PINNED  # the trial may have sent only loopbacks
+        fault = changed(fault, sort=fault["sort"] & ~PINNED)  # the trial may have sent only loopbacks
         until = max(tally.until, now - HINDSIGHT_S * (rate < LOUD))
         holes = np.array([node for node, theirs in self._tallies.items() if theirs.is_black_hole], np.int64)
         counts = _count(self._known, fault, rows, holes, tally.until, until)
@@ -241,8 +239,8 @@ def _is_halved(known, fault, row):
 
 @inner
 def _would_die_anyway(known, fault, row, holes):
-    """Such a flow is lost for certain and so is always sent again, and a few of so many lack their last copies. It
-    was bound for a link that is shut; or for another's black hole; or, beyond its copies, perhaps for a loud fault."""
+    """Whether the flow was bound for a shut link, for another's black hole or, beyond its copies, perhaps for a loud
+    fault. Such a flow is always sent again, and a few of so many lack their last copies."""
     loss, level, is_so = row["loss"], known.places.graph.level, worst_link(known.links, row) >= State.blocked.value
     for at in near_hops(row):
         hop = row["path"][at]

@@ -24,7 +24,7 @@ NAMED_MARGIN = 1.1  # derived: counts are faded in steps, and so are up to a six
 
 
 class Spell:
-    """Of such losses, with no long gap between them."""
+    """A stretch of time in which full-size probes keep vanishing in one place, with no long gap."""
 
     def __init__(self, places: Places, peers: np.ndarray, counted: np.ndarray, now: float) -> None:
         """For each of the `peers` that could come next, `counted` has the places of its small and full-size probes."""
@@ -103,7 +103,7 @@ class FullSizeLosses:
         return self._of_layers[layer], self._of_nodes[node]
 
     def review(self, now: float) -> None:
-        """One link is judged only if its far end copies the full-size probes that come by others."""
+        """Decides who takes each spell's losses. A link does only if its far end copies those from other links."""
         for spells in (self._of_layers, self._of_nodes):
             for key, spell in list(spells.items()):
                 if now - spell.lost_at > SILENT_S:
@@ -129,7 +129,7 @@ class FullSizeLosses:
         return bool(sent[lost > TINY_SHARE * lost.max(initial=0)].sum() >= LARGE_SHARE * sent.sum())
 
     def _passes_loopbacks(self, node: int, since: float) -> bool:
-        """Where they die too, they show the switch without any count."""
+        """Whether loopbacks have been getting to the node. Where they die too, they show it without any count."""
         graph = self._places.graph
         links = self._known.links[graph.far_port[ports_of(graph, node, UPPER)]]
         return bool(links["passed_at"].max() > since > links["dead_at"].max())

@@ -26,13 +26,13 @@ class History:
         self._reviews.append((now, nodes, counts, self._tallies[nodes[:, None], CUTS]))
 
     def between(self, node: int, first: float, last: float) -> tuple[float, np.ndarray]:
-        """From the review that followed `first` to that which followed `last`: when that began, and the probes that
-        crossed the switch by way, cell and unit. Both times must lie in its present count."""
+        """When the review after `first` was, and the probes that crossed the switch from then until the review after
+        `last`, by way, cell and unit. Both times must lie in its present count."""
         (began, before, _), (_, after, _) = self._following(node, first), self._following(node, last)
         return began, (after - before).clip(0)
 
     def cut_between(self, node: int, first: float, last: float) -> float:
-        """In the same time: the runs that passed the switch, and whose last two probes its mirror did not copy."""
+        """The runs that passed the switch between those reviews, and whose last two probes its mirror did not copy."""
         return float((self._following(node, last)[2] - self._following(node, first)[2]).sum())
 
     def _following(self, node: int, moment: float) -> tuple[float, np.ndarray, np.ndarray]:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
@@ -11,7 +12,7 @@ from hopsight.cluster.messages import PINNED, SORTS
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.links import Links
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, place_at, weight_of
-from hopsight.localizer.evidence.places import LEAVING, Places
+from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, BY_WAY, ENTERING, LEAVING, SIDE, WAY, Places
 from hopsight.plan.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
 
@@ -59,6 +60,40 @@ class Known(Bundle):
             self.beside.ravel()[ends] = (self.beside.ravel()[ends] + change).clip(0)
 
 
+def new_fault(node: int, **fields: Any) -> np.void:
+    """A fault of that node, of every port and class unless the fields say otherwise."""
+    return changed(np.zeros(1, FAULT)[0], **{"node": node, "port": NONE, "traffic": ANY} | fields)
+
+
+def changed(fault: np.void, **fields: Any) -> np.void:
+    """A copy of the fault, with those fields."""
+    copy: np.void = np.array([fault])[0]
+    for name, value in fields.items():
+        copy[name] = value
+    return copy
+
+
+def on_port(places: Places, fault: np.void, port: int, stage: int, **fields: Any) -> np.void:
+    """The same fault, of only the probes that enter, or leave, by that port."""
+    return changed(fault, slot=BY_PORT + stage, port=port, place=places.of_port[port, 0] + stage, **fields)
+
+
+def on_side(places: Places, fault: np.void, side: int, stage: int, **fields: Any) -> np.void:
+    """The same fault, of the probes that enter, or leave, by any port on that side of its switch."""
+    place = places.first[fault["node"]] + SIDE + 2 * stage + side
+    return changed(fault, slot=BY_SIDE + stage, port=NONE, place=place, **fields)
+
+
+def on_way(places: Places, fault: np.void, way: int, **fields: Any) -> np.void:
+    """The same fault, of the probes that take that way through its switch."""
+    return changed(fault, slot=BY_WAY, port=NONE, place=places.first[fault["node"]] + WAY + way, **fields)
+
+
+def link_stage(fault: np.void) -> int:
+    """The stage at which the fault leaves the same copies as one at the far end of a link would."""
+    return LEAVING if fault["mode"] == SHOWN else ENTERING
+
+
 @inner
 def is_hit(fault, cell):
     sort = cell % SORTS + UNPINNED * (cell & PINNED == 0)
@@ -92,8 +127,8 @@ def known_rate(known, row, but):
 
 @inner
 def unnamed_rate(known, row):
-    """The same for hops that no copy showed, as a guess. Of a placed loss only the first such hop counts. If it is not
-    next to the last copy, the probe got to it as often as the copies between go missing."""
+    """A guess at `known_rate` for hops that no copy showed. Of a placed loss only the first such hop counts. If it is
+    not next to the last copy, the probe got to it as often as the copies between go missing."""
     rate = 0.0
     for at in range(row["seen_at"] + 1 if is_placed(row) else 1, row["hops"] - 1):
         behind, hop, ahead = row["path"][at - 1], row["path"][at], row["path"][at + 1]

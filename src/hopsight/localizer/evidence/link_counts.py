@@ -105,15 +105,15 @@ def _lead_alike(graph, ancestors, port, other):
 
 @inner
 def _last_copy(link):
-    """Of what dies on it: 1 if that is its switch's egress copy, 0 if the ingress copy, and NONE until that is known. A
-    port that is down makes no egress copy, and one that leads to a dead switch does."""
+    """The last copy of what dies on the link: 1 for its switch's egress copy, 0 for the ingress copy, and NONE until
+    that is known. A port that is down makes no egress copy, and one that leads to a dead switch does."""
     return NONE if link["shown"] < LEAST_EVENTS / 2 else int(link["left"] > link["shown"] / WIDE_MARGIN)
 
 
 @inner
 def _has_first_claim(link, other):
-    """On the routed probes that die, of two links on which loopbacks do: it was dead well before the other stopped, or
-    the other had stopped earlier and no routed probes died then."""
+    """Whether dying routed probes are put on this link before the other, where loopbacks die on both: it was dead well
+    before the other stopped, or the other had stopped earlier and no routed probes died then."""
     if not (link["deaths"] and other["deaths"]) or link["state"] == State.shut:
         return False
     if link["died_at"] < other["died_at"]:
@@ -123,7 +123,7 @@ def _has_first_claim(link, other):
 
 @inner
 def _leads_to_dead(graph, faults, link, port, beside):
-    """Its far end has been proved to drop nearly all. It may read as shut all the same, on its few routed probes."""
+    """Whether the link's far end is proved to drop nearly all. It may read as shut all the same, on its few probes."""
     return (
         link["deaths"] >= BLOCKING_DEATHS
         and graph.peer[port] != graph.peer[beside]
@@ -133,8 +133,8 @@ def _leads_to_dead(graph, faults, link, port, beside):
 
 @inner
 def _share_lost(places, lost, faults, port, now):
-    """Of the loopbacks on that link, lately. Those go round a fault once it is known, and then its rate must do. Small
-    shares count as none: on dozens of links, missing copies alone would add up to a loud fault."""
+    """The share of loopbacks that the link has lately lost. Those go round a known fault, and then its rate must do.
+    Small shares count as none: on dozens of links, missing copies alone would add up to a loud fault."""
     place, looped = places.of_port[port, 0] + LEAVING, 0.0
     for cell in range(places.recent.shape[1]):
         looped += places.recent[place, cell, RUNS] * (cell & PINNED != 0)
@@ -179,7 +179,7 @@ def is_swallowed(loss):
 
 @hot
 def note_racks(tallies, replied_at, reached_at, reached_since, routed_at, sent_at, gap_s):
-    """Up to `gap_s` may pass between two probes that get to a sound ToR."""
+    """Notes when each ToR was last probed, reached and answered. Up to `gap_s` may pass between two of its probes."""
     for tally in tallies:
         node, what = divmod(signed(tally["key"]), TALLIES)
         if 0 <= node < len(replied_at) and what == ROUTED:
@@ -217,8 +217,8 @@ def _may_end_on_link(row, at):
 
 @inner
 def may_be_shut_out(links, row):
-    """A run of loopbacks is evidence only once each link that it may have died on has passed another, or is dead.
-    Nor is it if it was bound for a link that is in trouble: then all that is odd about it is a missing copy."""
+    """Whether a shut link may have taken a run of loopbacks. That is so until each link that it may have died on has
+    passed another, or is dead. If it was bound for a link in trouble, all that is odd about it is a missing copy."""
     for at in range(row["seen_at"], _pinned_until(row)):
         link, is_likely = links[row["path"][at]["ports"][LEAVING]], _may_end_on_link(row, at)
         is_likely &= at == row["seen_at"] or not link["is_eaten"]
@@ -242,7 +242,7 @@ def worst_link(links, row):
 
 @inner
 def cannot_copy_large(missing, nodes):
-    """A mirror that misses far more large copies than small ones may miss all of the largest, which go to hosts."""
+    """Whether a mirror misses far more large copies than small ones, and so may miss all of the largest."""
     small = missing[nodes, 0, ANY_COPY]
     return (small < LOSSY_MIRROR) & (missing[nodes, LARGE, ANY_COPY] > small + LOSSY_MIRROR)
 
@@ -254,7 +254,7 @@ def _chance_uncopied(missing, node, loss):
 
 @inner
 def _chance_unseen(graph, links, ancestors, missing, row):
-    """That a probe on its way down got to its host by a link that works, and left no further copy."""
+    """The chance that a probe on its way down got to its host by a link that works, and left no further copy."""
     loss, node = row["loss"], signed(row["path"][row["seen_at"]]["node"])
     tor, to_go = signed(row["path"][loss["outward_hops"]]["node"]), signed(loss["outward_hops"]) - row["seen_at"]
     at_tor, worst = _chance_uncopied(missing, tor, loss), 0.0
@@ -311,8 +311,8 @@ def _note_dying(graph, is_bundle, links, ancestors, egress, missing, has_a_way, 
 
 @hot
 def note_eaten(links, missing, rows):
-    """A run that left no copy at a link's own switch counts by how likely it was to leave one, and one that did counts
-    against. Whatever a policer takes, some copies get through it."""
+    """Adds to the odds that a link's runs vanish in its own switch. A run with no copy there counts by how likely it
+    was to leave one, and one with a copy counts against. Whatever a policer takes, some copies get through it."""
     for row in rows:
         for at in range(row["seen_at"], min(row["seen_at"] + 2, _pinned_until(row))):
             hop, loss = row["path"][at], row["loss"]

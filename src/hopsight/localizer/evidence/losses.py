@@ -63,9 +63,32 @@ class LossLog:
     def since(self, number: int) -> np.ndarray:
         return self._rows[max(number - self.first, 0) : self.end - self.first]
 
+    def after(self, at: float) -> np.ndarray:
+        """The rows that were logged at that time or later."""
+        return logged_after(self.since(0), at)
+
+
+def logged_after(rows: np.ndarray, at: float) -> np.ndarray:
+    return rows[np.searchsorted(rows["at"], at) :]
+
+
+def hops_at(rows: np.ndarray, numbers: np.ndarray | int) -> np.ndarray:
+    """One HOP of each row's path. A number beyond its end gives the prober."""
+    return np.asarray(rows["path"][np.arange(len(rows)), np.minimum(numbers, rows["hops"] - 1)])
+
+
+def last_hops(rows: np.ndarray) -> np.ndarray:
+    """The hop that made each row's last copy."""
+    return hops_at(rows, rows["seen_at"])
+
+
+def next_hops(rows: np.ndarray) -> np.ndarray:
+    """The hop after each row's last copy. Its node is NONE if nothing showed which switch that was."""
+    return hops_at(rows, rows["seen_at"] + 1)
+
 
 def _bytes(rows: np.ndarray) -> np.ndarray:
-    """NumPy copies these many times faster than records."""
+    """The rows as bytes, which NumPy copies many times faster than records."""
     return rows.view(np.uint8).reshape(len(rows), rows.itemsize)
 
 
@@ -86,13 +109,13 @@ def near_hops(row):
 
 @inner
 def weight_of(hop):
-    """Of the switch itself."""
+    """The chance of the loss's copies, had the hop's switch lost it."""
     return max(hop["weights"][SHOWN], hop["weights"][EATEN])
 
 
 @inner
 def heaviest(hop):
-    """Of the switch or its host."""
+    """The chance of the loss's copies, had the hop's switch or its host lost it."""
     return max(weight_of(hop), hop["weights"][HOST])
 
 
@@ -109,7 +132,7 @@ def is_placed(row):
 
 @inner
 def _weigh_hops(egress, shares, shares_then, row):
-    """Some chips make their egress copy before the drop, so that copy clears only a ToR, where a host comes next."""
+    """Fills in each hop's `weights`. Some chips make their egress copy before the drop, so it clears only a ToR."""
     loss, chance = row["loss"], 1.0
     hops, outward, last, limit = signed(loss["hops"]), signed(loss["outward_hops"]), loss["last"], loss["limit"]
     is_whole = not loss["flags"] & CORRUPTED
@@ -135,14 +158,14 @@ def _weigh_hops(egress, shares, shares_then, row):
 
 @inner
 def has_many_left(loss):
-    """Of its run, which went on by the same way."""
+    """Whether many other probes of the loss's run went on by the same way."""
     return loss["arrived"] > signed(loss["together"]) + 2 * LEAST_EVENTS
 
 
 @inner
 def _fill_in_path(graph, shares, loss):
-    """A hop that no copy showed is known all the same if only one switch joins the hops on either side of it. But
-    if that one's mirror works and has no copy of the rest of a long run, they went by a switch that is not listed."""
+    """Names each hop that no copy showed, if only one switch joins the hops on either side of it. But if that one's
+    mirror works and has no copy of the rest of a long run, they went by a switch that is not listed."""
     path = loss["path"]
     for h in range(1, loss["hops"] - 1):
         lower, upper = (path[h + 1], path[h - 1]) if h < loss["hops"] >> 1 else (path[h - 1], path[h + 1])

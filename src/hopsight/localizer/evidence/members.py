@@ -13,7 +13,7 @@ import numpy as np
 
 from hopsight.base.caches import cached_method
 from hopsight.cluster.messages import CORRUPTED, DEAD_FLOW, PINNED, SORTS, UNMARKED
-from hopsight.localizer.evidence.known import UNPINNED, Known
+from hopsight.localizer.evidence.known import UNPINNED, Known, changed
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.links import Links
 from hopsight.localizer.evidence.losses import EATEN
@@ -64,10 +64,7 @@ def is_on_bundle(places: Places, fault: np.void) -> bool:
 
 def over_all_members(places: Places, fault: np.void) -> np.void:
     """A copy of the fault. If it is on a bundle, it is narrowed to the probes that spread over every member."""
-    copy: np.void = np.array([fault])[0]
-    if is_on_bundle(places, fault):
-        copy["sort"] = copy["sort"] & ~PINNED | UNPINNED
-    return copy
+    return changed(fault, sort=fault["sort"] & ~PINNED | UNPINNED if is_on_bundle(places, fault) else fault["sort"])
 
 
 def way_over_link(graph: Graph, fault: np.void) -> int:
@@ -155,7 +152,7 @@ class Members:
         yield from ((key, np.array(those)) for key, those in found.items())
 
     def _find_ports(self, node: int, tor: int) -> tuple[int, ...]:
-        """Those that lead to that ToR, or with NONE to the probers. None if there is no choice, or no bundle."""
+        """The node's ports to that ToR, or with NONE to the probers; none without a choice or a bundle."""
         if tor != NONE and node >= self._site.fabric.first_tor:
             return ()  # a host comes next
         graph = self._site.graph
@@ -167,7 +164,7 @@ class Members:
         return tuple(ports) if len(ports) > 1 and self._places.is_bundle[ports].any() else ()
 
     def _judge(self, choice: Choice, ports: np.ndarray, traffic: int, now: float) -> None:
-        """An answer stands until the counts speak for another."""
+        """Decides by which port the lost runs left. An answer stands until the counts speak for another."""
         places, seconds, choice.judged_at = self._places, now - choice.judged_at, now
         fade, routed = math.exp(-seconds / MEMORY_S), slice(SORTS * traffic, SORTS * traffic + PINNED)
         rates = places.rates(places.of_port[ports, 0] + [[ENTERING], [LEAVING]], now)[..., routed, RUNS].sum(axis=-1)

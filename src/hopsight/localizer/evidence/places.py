@@ -55,7 +55,7 @@ class Places(Bundle):
         self.own(node)[:] = self.left_out[node] = 0
 
     def rates(self, places: np.ndarray, now: float) -> np.ndarray:
-        """A second, lately, by cell and unit."""
+        """The probes a second that have lately crossed those places, by cell and unit."""
         scales = np.exp((self.updated_at[places] - now) / RECENT_S) / RECENT_S
         return np.asarray(self.recent.take(places, axis=0) * scales[..., None, None])
 
@@ -128,7 +128,7 @@ def _at_stage(place, stage):
 
 @inner
 def place_of(places, node, way, port, slot):
-    """NONE if it has none. `port` is that of the slot's stage."""
+    """A hop's place in that slot, or NONE if it has none. `port` is that of the slot's stage."""
     stage, kind = slot & 1, slot & ~1
     if slot < BY_SIDE:
         return places.first[node] + slot * (WAY + way)
@@ -143,7 +143,7 @@ def place_of(places, node, way, port, slot):
 
 @inner
 def _add(places, place, cell, probes, runs, kept, now, faded):
-    """`faded` is the last time from which a place was faded, and by how much: a node's places mostly share that."""
+    """Counts probes at one place. `faded` is the last time and factor of fading, which a node's places mostly share."""
     if place == NONE:
         return faded
     (faded_from, fade), updated_at = faded, places.updated_at[np.uint64(place)]
@@ -163,7 +163,7 @@ def _add(places, place, cell, probes, runs, kept, now, faded):
 
 @inner
 def add_at(places, node, way, stage, port, cell, probes, runs, kept, now):
-    """To each place by which they entered, or left. `kept` is the share of them that counts for the node's trial."""
+    """Counts probes at each place by which they entered, or left. The share `kept` counts for the node's trial."""
     faded, kept = (np.inf, np.float32(1)), kept * places.is_tried[node]
     first, side = places.first[node], side_at(way, stage)
     own = first + SPREAD + 2 * stage + side if port == NONE else _at_stage(places.of_port[port, 0], stage)
@@ -182,14 +182,14 @@ def add_at(places, node, way, stage, port, cell, probes, runs, kept, now):
 
 @inner
 def add_at_port(places, stage, port, cell, probes, runs, now):
-    """To that port's recent counts alone."""
+    """Adds probes to that port's recent counts alone."""
     if port != NONE:
         _add(places, places.of_port[port, 0] + stage, cell, probes, runs, 0.0, now, (np.inf, np.float32(1)))
 
 
 @inner
 def _read_key(places, crossing):
-    """Its node, way, stage, port and cell. The port is NONE if it was not counted, and the node if there is none."""
+    """A crossing's node, way, stage, port and cell. The port is NONE if not counted, and the node if there is none."""
     graph, key, cells = places.graph, np.uint32(crossing["key"]), np.uint32(places.total.shape[1])
     rest, cell = signed(key // cells), signed(key % cells)
     port, stage, other = rest >> 2, rest >> 1 & 1, rest & 1
@@ -229,7 +229,7 @@ def _fetch_ahead(places, crossings, number):
 
 @hot
 def add_crossings(places, crossings, in_view, now):
-    """`in_view` is the share of each node's probes, by size, whose loss its mirror would have placed."""
+    """Counts a look's probes. `in_view` is the share of each node's, by size, whose loss its mirror would place."""
     for number, crossing in enumerate(crossings):
         _fetch_ahead(places, crossings, number)
         node, way, own_stage, port, cell = _read_key(places, crossing)
@@ -258,7 +258,7 @@ def _summed_rates(places, which, unit, now, routed, pinned):
 
 @inner
 def total_at(places, place, cell, unit):
-    """With its even share of the probes that were not counted by port."""
+    """A place's `total`, with its even share of the probes that were not counted by port."""
     total = places.total[place, cell, unit]
     for side in range(2):
         total += places.share[place, side] * places.total[places.spread[place] + side, cell, unit]

@@ -53,13 +53,13 @@ def _note_any_link(places, links, hop, probed, now):
 
 @inner
 def _is_in_use(link):
-    """One that may yet turn out to be shut is not."""
+    """Whether routing may be using the link. One that may yet turn out to be shut does not count."""
     return link["state"] == State.dead or not link["deaths"]
 
 
 @inner
 def _note_choices(places, links, row, now):
-    """For a probe whose next hop no copy showed. On its way up it may have got to the far end of any link."""
+    """Counts the links that a probe with no known next hop may have taken, and shares it among their far ends."""
     graph, hop, loss = places.graph, row["path"][row["seen_at"]], row["loss"]
     side = 2 * hop["node"] + (hop["way"] & 1)
     for port in range(graph.sides[side], graph.sides[side + 1]):
@@ -76,7 +76,7 @@ def _note_choices(places, links, row, now):
 
 @inner
 def _note_probers_link(places, row):
-    """A prober's probes are not counted by port, and a trial sends most of them over one. Its far end has the count."""
+    """Takes the count of a prober's link from its far end, since a prober's own probes are not counted by port."""
     for at in near_hops(row):
         node, other = row["path"][at]["node"], at + 1 if at == 0 else at - 1
         if node == NONE or places.graph.level[node] >= 0 or other < row["seen_at"]:
@@ -104,16 +104,9 @@ def note_probing(places, links, rows, now):
         has_died = loss["nic"] == NONE and links[left_by]["deaths"] >= SURE_DEATHS
         for hop in row["path"][counted + 1 : min(row["seen_at"] + NEAR_HOPS, row["hops"])]:
             for stage in range(2 * (hop["node"] != NONE and heaviest(hop) >= NEGLIGIBLE)):
-                node, way, port, cell = (
-                    signed(hop["node"]),
-                    signed(hop["way"]),
-                    signed(hop["ports"][stage]),
-                    signed(hop["cell"]),
-                )
-                probes, runs = loss["probes"], loss["runs"]
-                if (
-                    has_died
-                ):  # counted for the whole of a later switch, it would thin what that loses on its other links
+                node, way, cell = signed(hop["node"]), signed(hop["way"]), signed(hop["cell"])
+                port, probes, runs = signed(hop["ports"][stage]), loss["probes"], loss["runs"]
+                if has_died:  # counted for the whole of a later switch, it would thin that one's other losses
                     add_at_port(places, stage, port, cell, probes, runs, now)
                 else:
                     add_at(places, node, way, stage, port, cell, probes, runs, 1.0 * is_uncounted, now)

@@ -55,7 +55,7 @@ class SteadyLinks:
 
 
 def _is_follow_up(look: messages.Evidence) -> bool:
-    """A round of the baseline is too long to show a break, and its probes are not counted by port."""
+    """Whether the look is at a follow-up round. The baseline's are too long to show a break."""
     return look.seconds < RECENT_S / 2
 
 

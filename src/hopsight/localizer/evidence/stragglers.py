@@ -22,8 +22,8 @@ class Stragglers:
         self._had_one: set[int] = set()  # the ToRs of which `lone_left_out` has taken a copy
 
     def lone_left_out(self, copies: np.ndarray, tors: list[int]) -> np.ndarray:
-        """The same for `tors` that have been so for longer. One copy may be later still, but a mirror that lags and
-        loses most sends a second."""
+        """The counts, without the first lone copy from each of the `tors`, which have long been silent. A mirror that
+        lags and loses most sends a second."""
         lone = [tor for tor in tors if copies[tor] == 1 and tor not in self._had_one]
         self._had_one = {*self._had_one.intersection(tors), *lone}
         kept = copies.copy()

@@ -12,9 +12,9 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
-from hopsight.cluster.messages import PINNED
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.links import Links
+from hopsight.localizer.evidence.losses import last_hops, next_hops
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places
 from hopsight.localizer.evidence.pods import TOLD_S
 from hopsight.localizer.tuning import DEAD_ODDS, LEAST_EVENTS, RECENT_S, SHUT_S, SIGMAS, SILENT_S
@@ -46,23 +46,21 @@ class Twins:
         return [node for pair in self.in_doubt for node in pair] + self._waiting
 
     def losing(self) -> list[Pair]:
-        """Of those in doubt, the ones that are not both merely off."""
+        """The pairs in doubt at which routed probes are dying, so that they are not both merely off."""
         return [pair for pair in self.in_doubt if self._runs[pair][0] > max(self._runs[pair][1] / 2, LEAST_EVENTS)]
 
     def twin_of(self, node: int) -> int:
-        """Of one that is taken for dead; or else NONE."""
+        """The other switch of a pair that are both taken for dead; otherwise NONE."""
         return next((sum(pair) - node for pair in self.both_dead if node in pair), NONE)
 
     def may_have_gone_to(self, twin: int, rows: np.ndarray) -> np.ndarray:
         """For each loss: whether that was its next hop, or could have been."""
-        graph, every = self._site.graph, np.arange(len(rows))
-        last = rows["path"][every, rows["seen_at"]]
-        ahead = rows["path"]["node"][every, np.minimum(rows["seen_at"] + 1, rows["hops"] - 1)]
+        graph, last, ahead = self._site.graph, last_hops(rows), next_hops(rows)["node"]
         facing = [2 * graph.peer[port] + 1 - side_of(graph, port) for port in ports_of(graph, twin)]
         return np.asarray((ahead == twin) | ((ahead == NONE) & np.isin(2 * last["node"] + (last["way"] & 1), facing)))
 
     def review(self, now: float) -> None:
-        """Before that of the links, which clears their counts."""
+        """Brings the pairs up to date. Call it before `Links.review`, which clears the counts that it reads."""
         self.stopped_at = stopped_at = self._stopped()
         self._note_dead(stopped_at)
         self._judge_afresh(now)
@@ -125,7 +123,7 @@ class Twins:
         self._dead_since = {node: before.get(node, self._reviewed_at) for node in dead}
 
     def _by_order(self, pair: Pair, stopped_at: dict[int, float]) -> list[int]:
-        """Those that must wait for the count. None, if routing was seen to go round the first."""
+        """Which of the pair must wait for the count. Neither, if routing was seen to go round the first."""
         first, second = sorted(pair, key=stopped_at.__getitem__)
         if (apart_s := stopped_at[second] - stopped_at[first]) < RECENT_S / 2:
             return [*pair]
@@ -135,7 +133,7 @@ class Twins:
         return [] if was_avoided or apart_s > SHUT_S else [*pair]
 
     def _pairs(self, stopped_at: dict[int, float]) -> Iterator[tuple[Pair, list[int], bool]]:
-        """Each with the switches that share its traffic and still work, if any do; and whether they stopped at once."""
+        """Each stopped pair, the working switches that share its traffic, and whether it stopped at once."""
         for node, at in stopped_at.items() if len(stopped_at) > 1 else ():
             alike = self.alike(node)
             apart_s = {each: abs(stopped_at[each] - at) for each in alike if each in stopped_at}
@@ -166,7 +164,7 @@ class Twins:
         return graph.far_port[[port for node in nodes for port in ports_of(graph, node, UPPER)]]
 
     def alike(self, node: int) -> list[int]:
-        """With itself: those over which a switch above it spreads the same probes."""
+        """The switches over which one above this spreads the same probes, itself included."""
         graph, ancestors = self._site.graph, self._links.ancestors
         beside = np.unique(graph.peer[ports_of(graph, graph.owner[self._links_down_to([node])[0]], LOWER)])
         beside = beside[beside < len(ancestors)]  # a shallow rack's ToR shares its probes with no leaf
@@ -178,5 +176,4 @@ class Twins:
         ports = ports[np.isin(graph.owner[ports], graph.owner[self._links_down_to([node])])]
         is_top = graph.level[node] == 0  # a prober's probes are counted only at the far end of its links
         counted = places.of_port[graph.far_port[ports], 0] + ENTERING if is_top else places.of_port[ports, 0] + LEAVING
-        rates = places.rates(counted, now)
-        return RECENT_S * float(rates[:, np.arange(rates.shape[1]) & PINNED == 0, RUNS].sum()) / len(working)
+        return RECENT_S * float(places.summed_rates(counted, RUNS, now, pinned=False).sum()) / len(working)

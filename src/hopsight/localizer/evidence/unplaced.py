@@ -22,8 +22,7 @@ class Unplaced:
         self._lost, self._lost_at = np.zeros(len(places.graph.level)), np.full(len(places.graph.level), now)  # fading
 
     def since(self, at: float) -> np.ndarray:
-        rows = self._log.since(0)
-        return rows[np.searchsorted(rows["at"], at) :]
+        return self._log.after(at)
 
     def allow_for(self, rows: np.ndarray, now: float) -> None:
         """Raises the `beyond` of such rows to the rate at which their rack's losses leave those copies."""

@@ -11,7 +11,7 @@ from hopsight.localizer.evidence.known import acts_at, is_hit, known_rate, unnam
 from hopsight.localizer.evidence.link_counts import State, worst_link
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, near_hops
 from hopsight.localizer.evidence.mirrors import ANY_COPY
-from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES, place_of, total_at
+from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, ENTERING, LEAVING, place_of, total_at
 from hopsight.localizer.inference.patterns import RANDOM, unit_of
 from hopsight.localizer.tuning import (
     DEAD_ODDS,
@@ -25,15 +25,15 @@ from hopsight.localizer.tuning import (
     STRAY_SHAPE,
     WIDE_MARGIN,
 )
-from hopsight.topology.graph import NONE, UPPER, port_towards, side_of, width
+from hopsight.topology.graph import NONE, port_towards, side_of, width
 
 ECHO_HOPS = 4  # chosen: hops before its last copy at which a loss is looked for
 
 
 @inner
 def _may_be_dead(known, port):
-    """Loopbacks die on the link, and so do routed probes: there, or on another link to the same switch. A link that
-    was shut and has come up dead takes a second to read so, and meanwhile its odds rise."""
+    """Whether routed probes may be dying where loopbacks do: on that link, or on another to the same switch. A link
+    that was shut and has come up dead takes a second to read so, and meanwhile its odds rise."""
     graph, link = known.places.graph, known.links[port]
     is_dead = link["state"] == State.shut and link["odds"] > 1 - DEAD_ODDS
     for far_port in range(graph.sides[2 * graph.peer[port]], graph.sides[2 * graph.peer[port] + 2]):
@@ -42,20 +42,18 @@ def _may_be_dead(known, port):
 
 
 @kernel
-def is_side_clear(known, shares, fault, hop, events, logged, since, is_even):
-    """For `events` routed losses whose last copy is from that hop, and whose next hop no copy showed. Loopbacks must be
-    crossing every link that they could have taken, unless the loss `is_even` over those; and they must be more than
-    missing copies would make of the losses further on, or than several switches beside it lose in the same way."""
-    places, node, side, echoes, lost = known.places, signed(hop["node"]), signed(hop["way"]) & 1, 0.0, 0.0
+def is_side_clear(known, shares, fault, hop, events, logged, is_even):
+    """Whether `events` routed losses, last copied at that hop and with no known next hop, are its switch's own.
+    Loopbacks must be crossing every link that they could have taken, unless the loss `is_even` over those. And they
+    must be more than echoes of losses further on, or than several switches beside it lose in the same way."""
+    places, node, side, lost = known.places, signed(hop["node"]), signed(hop["way"]) & 1, 0.0
     first, links, cell = places.graph.sides[2 * node + side], width(places.graph, node, side), hop["cell"] | PINNED
     by_known, least, unit = known.beside[node, side], np.inf, unit_of(fault["pattern"], True)
     for port in range(first, first + links):
         place = place_of(places, node, signed(hop["way"]), port, BY_PORT + LEAVING)
         looped = total_at(places, place, cell | LARGE, unit) + total_at(places, place, cell, unit) * (not cell & LARGE)
-        peer = min(
-            places.graph.peer[port], len(shares) - 1
-        )  # loopbacks go round a loud fault, and routed probes do not
-        by_known += known.beside[peer, side] * shares[peer, 0, ANY_COPY] / links
+        peer = min(places.graph.peer[port], len(shares) - 1)
+        by_known += known.beside[peer, side] * shares[peer, 0, ANY_COPY] / links  # only loopbacks go round a loud fault
         by_known += (places.graph.far_port[port] != NONE and _may_be_dead(known, port)) / links
         for onward in range(places.graph.sides[2 * peer + side], places.graph.sides[2 * peer + side + 1]):
             state = known.links[onward]["state"]  # routed probes go round one that is shut, and it may be so for good
@@ -71,59 +69,33 @@ def is_side_clear(known, shares, fault, hop, events, logged, since, is_even):
             least = 0.0  # routed probes cross it, so its far end only has no IP-in-IP, and may have taken whole runs
     alike = np.zeros(len(shares))  # such losses at each other switch that leads to the same ones
     for row in logged:
-        if row["at"] < since - RECENT_S:
-            continue
-        last, is_routed, odds = row["path"][row["seen_at"]], row["loss"]["nic"] != NONE, 1.0
-        if is_routed and last["way"] == hop["way"] and last["node"] != node and not known_rate(known, row, node):
+        last, events_there = row["path"][row["seen_at"]], row["loss"]["events"]
+        if row["loss"]["nic"] == NONE:
+            is_like = last["cell"] // SORTS == cell // SORTS and last["cell"] & LARGE >= cell & LARGE
+            lost += events_there * (is_like and last["node"] == node and last["way"] & 1 == side)
+        elif last["way"] == hop["way"] and last["node"] != node and not known_rate(known, row, node):
             is_alike = port_towards(places.graph, signed(last["node"]), side, signed(places.graph.peer[first])) != NONE
-            alike[last["node"]] += row["loss"]["events"] * (
-                is_alike and row["path"][row["seen_at"] + 1]["node"] == NONE
-            )
-        if (
-            not is_routed
-            and last["node"] == node
-            and last["way"] & 1 == side
-            and last["cell"] // SORTS == cell // SORTS
-        ):
-            lost += row["loss"]["events"] * (not cell & LARGE or last["cell"] & LARGE != 0)
-        for at in range(row["seen_at"], max(row["seen_at"] - ECHO_HOPS, 0) if is_routed else row["seen_at"], -1):
-            missing = shares[row["path"][at]["node"], row["path"][at]["cell"] & LARGE, ANY_COPY]
-            odds *= missing / (1.01 - missing) if row["path"][at]["node"] != NONE else 1.0
-            echoes += (
-                row["loss"]["events"]
-                * odds
-                * (row["path"][at - 1]["node"] == node and row["path"][at - 1]["way"] == hop["way"])
-            )
-    echoes += (alike.sum() - alike.max()) / 2
+            alike[last["node"]] += events_there * (is_alike and row["path"][row["seen_at"] + 1]["node"] == NONE)
+    echoes = echoes_at(shares, hop, logged) + (alike.sum() - alike.max()) / 2
     expected = least * links * fault["rate"]
     are_links_clear = is_even or (expected > LEAST_EVENTS + WIDE_MARGIN * lost and lost < events / WIDE_MARGIN + 1)
     return are_links_clear and events > WIDE_MARGIN * echoes and fault["rate"] > WIDE_MARGIN * by_known
 
 
 @kernel
-def is_link_clear(known, shares, fault, hop, events, logged, since):
-    """For `events` replies that were lost at random as they left a ToR, all by that hop's one link. They are the ToR's
-    own if loopbacks go up the same link and are spared, and they are more than missing copies would make of the losses
-    that happen further on."""
-    places, port, cell, lost, echoes = known.places, signed(hop["ports"][LEAVING]), hop["cell"] | PINNED, 0.0, 0.0
-    peer, place = signed(places.graph.peer[port]), places.of_port[port, 0] + LEAVING
-    looped = total_at(places, place, cell | LARGE, PROBES) + total_at(places, place, cell & ~LARGE, PROBES)
-    by_known = known.faults[peer]["rate"] + known.beside[peer, UPPER] * shares[peer, 0, ANY_COPY]
+def echoes_at(shares, hop, logged):
+    """How many routed losses would seem to be at that hop, with its way out, only for lack of their later copies."""
+    echoes = 0.0
     for row in logged:
-        if row["at"] < since - RECENT_S:
-            continue
-        last, odds = row["path"][row["seen_at"]], 1.0
-        if row["loss"]["nic"] == NONE:
-            is_there = last["ports"][LEAVING] == port or last["ports"][LEAVING] == places.graph.far_port[port]
-            lost += row["loss"]["events"] * (is_there and last["cell"] // SORTS == cell // SORTS)
-            continue
+        odds = 1.0 * (row["loss"]["nic"] != NONE)
         for at in range(row["seen_at"], max(row["seen_at"] - ECHO_HOPS, 0), -1):
-            missing = shares[row["path"][at]["node"], row["path"][at]["cell"] & LARGE, ANY_COPY]
-            odds *= missing / (1.01 - missing) if row["path"][at]["node"] != NONE else 1.0
-            echoes += row["loss"]["events"] * odds * (row["path"][at - 1]["ports"][LEAVING] == port)
-    looped *= known.links[port]["passed_at"] > since  # those that die on a link that looks shut are not in the log
-    is_spared = looped * fault["rate"] > 2 * LEAST_EVENTS + WIDE_MARGIN * lost and lost < events / WIDE_MARGIN + 1
-    return is_spared and events > WIDE_MARGIN * echoes and fault["rate"] > WIDE_MARGIN * by_known
+            here, before = row["path"][at], row["path"][at - 1]
+            missing = shares[here["node"], here["cell"] & LARGE, ANY_COPY]
+            odds *= missing / (1.01 - missing) if here["node"] != NONE else 1.0
+            is_there = before["node"] == hop["node"] and before["way"] == hop["way"]
+            if is_there and not NONE != hop["ports"][LEAVING] != before["ports"][LEAVING]:
+                echoes += row["loss"]["events"] * odds
+    return echoes
 
 
 @kernel
@@ -156,7 +128,7 @@ def routed_lost_at(graph, port, logged, since):
 
 @kernel
 def outage_odds(known, fault, logged, since, missing):
-    """Against a queue that drops DEEPEST_DROP, by the runs that were lost whole and those that were lost for the most
+    """The odds of an outage against a queue that drops DEEPEST_DROP, by the runs that were lost whole or for the most
     part. It reads past the start of the trial's count, or a queue that lasts would get chance after chance.
 
     Half of the short runs that a queue spoils in part lose their end, and at a ToR so do those that a host cuts, if its
@@ -199,7 +171,7 @@ def _other_links(row, at, stage, unit, is_routed_too):
 
 @inner
 def _may_have_gone_to(known, row, peer, side, but):
-    """A run that another neighbour of that side lost whole, by a link that no copy shows and for no known reason."""
+    """Whether another neighbour of that far end lost the run whole, by an unknown link and for no known reason."""
     loss, last = row["loss"], row["path"][row["seen_at"]]
     if loss["together"] < loss["arrived"] or row["path"][row["seen_at"] + 1]["node"] != NONE or last["node"] == but:
         return False
@@ -209,9 +181,9 @@ def _may_have_gone_to(known, row, peer, side, but):
 
 @kernel
 def is_far_end_clear(known, fault, rows, hops, events, logged, is_tor):
-    """For a fault on one link: the switch at its far end must have been probed by its other links, and lose far
-    less. Were the fault that switch's, chance could spare all of its links but any one. Where only a count put
-    whole runs on this link, those that its neighbours lose on an unknown link count against the far end too."""
+    """Whether the far end of a faulty link has been probed by its other links, and loses far less there. Were the fault
+    that switch's, chance could spare all of its links but any one. Where only a count put whole runs on this link,
+    those that its neighbours lose on an unknown link count against the far end too."""
     graph, far_port = known.places.graph, known.places.graph.far_port[fault["port"]]
     peer, side, expected, lost = signed(graph.owner[far_port]), side_of(graph, far_port), 0.0, 0.0
     stage, mode, step = (LEAVING, SHOWN, -1) if fault["mode"] == EATEN else (ENTERING, EATEN, 1)
@@ -234,15 +206,10 @@ def is_far_end_clear(known, fault, rows, hops, events, logged, is_tor):
         for at in near_hops(row):
             hop = row["path"][at]
             port = hop["ports"][stage]
-            if (
-                hop["node"] == peer
-                and hop["weights"][mode] > 0.5
-                and NONE != port != far_port
-                and side_of(graph, port) == side
-            ):
-                is_anothers = known_rate(known, row, peer) > LOUD or (
-                    worst_link(known.links, row) and fault["rate"] < GROSS_LOSS
-                )
+            is_at_far_end = hop["node"] == peer and hop["weights"][mode] > 0.5
+            if is_at_far_end and NONE != port != far_port and side_of(graph, port) == side:
+                is_blocked = worst_link(known.links, row) and fault["rate"] < GROSS_LOSS
+                is_anothers = is_blocked or known_rate(known, row, peer) > LOUD
                 lost += row["loss"]["events"] * (is_hit(fault, hop["cell"]) and not is_anothers)
     links = width(graph, peer, side)
     return links == 1 or expected > RIVAL_ODDS + math.log(links) + WIDE_MARGIN * lost

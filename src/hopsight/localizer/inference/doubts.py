@@ -67,7 +67,7 @@ class Case:
 
     @cached_property
     def recent(self) -> np.ndarray:
-        """Those that count, and can be of a fault that goes on. A quiet fault's losses come further apart."""
+        """Which losses count, and can be of a fault that goes on. A quiet fault's losses come further apart."""
         since = self.now - ACTIVE_S - SILENT_S * (self.rate < self.evidence.site.alerting.critical)
         return np.asarray(self.counted & (self.weighing.rows["at"] > since))
 
@@ -101,7 +101,7 @@ def _with_known_path(evidence: Evidence, weighing: Weighing, now: float) -> np.n
 
 
 def _with_rivals_spared(evidence: Evidence, weighing: Weighing, placed: np.ndarray, now: float) -> np.ndarray:
-    """Of those, the ones from a moment in which nothing nearby was off, dead, cut off or losing far more."""
+    """Which of the `placed` losses are from a moment in which nothing nearby was off, dead, cut off or far lossier."""
     is_so = placed & ~stopped.died_while_off(evidence, weighing) & ~may_be_of_heavy_fault(evidence, weighing)
     is_so &= ~stopped.were_bound_for_the_dead(evidence, weighing)
     is_so &= ~stopped.were_lost_with_their_pod(evidence, weighing) & ~are_lost_at_every_top(evidence, weighing, now)
@@ -136,12 +136,12 @@ def is_of_other_probes(case: Case) -> bool:
 
 
 def lacks_known_paths(case: Case) -> bool:
-    """Most of its losses may have been on one link, at a neighbour, at a host, or at a switch that nobody listed."""
+    """Most losses may have been on one link, at a neighbour, at a host, or at a switch that the topology lacks."""
     return case.are_too_few(case.placed)
 
 
 def lacks_spared_rivals(case: Case) -> bool:
-    """Most of the others are from moments of trouble nearby, or too few are sure and recent enough to list."""
+    """Most placed losses are from moments of trouble nearby, or too few are sure and recent enough to list."""
     return case.are_too_few(case.counted) or not len(case.listed)
 
 
@@ -184,7 +184,7 @@ def has_unclear_links(case: Case) -> bool:
 
 
 def may_be_far_ends(case: Case) -> bool:
-    """It is on one link, whose other end has wider trouble or can tell more of it."""
+    """The fault is on one link, whose other end has wider trouble or can tell more of it."""
     if not case.is_dead and shares_outages_with_far_end(case.evidence, case.weighing):
         return True
     return link_faults.is_left_to_far_end(case.evidence, case.weighing, case.now)
@@ -205,5 +205,5 @@ DOUBTS: tuple[tuple[Callable[[Case], bool], Wait], ...] = (
 
 
 def first_doubt(case: Case) -> Wait | None:
-    """Each doubt may take for granted that those before it do not hold."""
+    """What the first doubt that holds waits for. Each may take for granted that those before it do not hold."""
     return next((wait for holds, wait in DOUBTS if holds(case)), None)

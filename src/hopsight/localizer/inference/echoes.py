@@ -30,7 +30,7 @@ def _shape_of(loss):
 
 @inner
 def _key(row, at, has_left, ahead, shape):
-    """The same for losses that left the same copies: the last at that hop, on the way to the node `ahead`."""
+    """A number that is the same for losses with the same copies: the last at that hop, on the way to `ahead`."""
     hop = row["path"][at]
     place = ((signed(hop["node"]) << 24) + signed(ahead) + 1) * WAYS + signed(hop["way"])
     return ((2 * place + has_left) * 2 + (row["loss"]["nic"] < 0)) * SHAPES + shape
@@ -44,7 +44,7 @@ def _own_key(row):
 
 @inner
 def _odds_of_missing(shares, is_measured, shape):
-    """That a loss of that shape lacks its last copy, against its having it. `shares` are of that mirror and size."""
+    """The odds that a loss of that shape lacks its last copy. `shares` are of that mirror and size."""
     share = max(shares[LONE_COPY if shape == AMID_RUN else ANY_COPY], 0.0 if is_measured else LOSSY_MIRROR)
     missing = COPY_MARGIN * share + 1 / COPIES_KEPT
     missing = min(missing, LARGE_SHARE) ** (1 + (shape == SEVERAL))
@@ -53,7 +53,7 @@ def _odds_of_missing(shares, is_measured, shape):
 
 @inner
 def _add(keys, excess, key, count):
-    """Unless the key is not among `keys`, which are sorted."""
+    """Adds the count to that key's `excess`, if it is among the sorted `keys`."""
     at, stop = 0, len(keys)
     while at < stop:
         middle = (at + stop) >> 1
@@ -64,7 +64,7 @@ def _add(keys, excess, key, count):
 
 @inner
 def _take_off_echoes(egress, partner, shares, measured_at, row, keys, excess):
-    """Those that losses like the row's are to be expected to have. Each probe that a host drops can have its own."""
+    """Takes the echoes that such a loss is expected to have off `excess`. Each probe that a host drops can have one."""
     loss, at = row["loss"], signed(row["seen_at"]) - 1 + (row["loss"]["last"] & 1)
     last, has_left = row["path"][row["seen_at"]], 0
     if 0 < at < row["seen_at"]:

@@ -30,7 +30,7 @@ class Mixture(NamedTuple):
 
 @inner
 def _entries(mixture, cause):
-    """Unsigned, since Numba would check each signed index for being negative."""
+    """The range of a cause's entries. It is unsigned, since Numba would check each signed index for being negative."""
     return range(np.uint64(mixture.starts[cause]), np.uint64(mixture.starts[cause + 1]))
 
 

@@ -6,7 +6,7 @@ import numpy as np
 
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SORTS
-from hopsight.localizer.evidence.known import ANY, FAULT, UNPINNED, acts_at, is_hit
+from hopsight.localizer.evidence.known import ANY, FAULT, UNPINNED, acts_at, changed, is_hit
 from hopsight.localizer.evidence.losses import EATEN, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
 from hopsight.localizer.evidence.places import (
     ALL,
@@ -44,20 +44,20 @@ def hop_hit(places, fault, row):
 
 @inner
 def is_next_to_copy(row, at, mode):
-    """A damaged probe's copies show where it was still whole, and where no longer."""
+    """Whether the loss's copies end just where a fault at that hop would end them. Damage places itself."""
     return at == row["seen_at"] + (mode == EATEN) or row["loss"]["flags"] & CORRUPTED != 0
 
 
 @inner
 def size_of(loss, pattern):
-    """In the unit that the pattern goes by."""
+    """How many probes or runs were lost, whichever the pattern counts."""
     return loss["probes"] if unit_of(pattern, loss["nic"] == NONE) == PROBES else loss["runs"]
 
 
 @kernel
 def probed_by(places, fault):
-    """Since its trial began. What it eats with the copy is placed by the hop before, so the probes that its own mirror
-    did not copy count too."""
+    """The probes or runs that have crossed the fault's place since its trial began. What it eats with the copy is
+    placed by the hop before, so the probes that its own mirror did not copy count too."""
     probed, node = 0.0, signed(fault["node"])
     for cell in range(places.total.shape[1]):
         if is_hit(fault, cell):
@@ -67,8 +67,14 @@ def probed_by(places, fault):
     return probed
 
 
+def routed_and_looped(places: Places, fault: np.void) -> tuple[float, float]:
+    """`probed_by`, in two parts: the routed probes, and the pinned loopbacks."""
+    looped = probed_by(places, changed(fault, sort=fault["sort"] | PINNED))
+    return probed_by(places, fault) - looped, looped
+
+
 def probed_at_port(places: Places, fault: np.void) -> float:
-    """The same, without its port's share of the probes that were not counted by port."""
+    """`probed_by`, without its port's share of the probes that were not counted by port."""
     cells = [cell for cell in range(places.total.shape[1]) if is_hit.py_func(fault, cell)]
     units = [unit_of.py_func(fault["pattern"], cell & PINNED != 0) for cell in cells]
     return float(places.total[fault["place"], cells, units].sum())
@@ -82,47 +88,44 @@ def narrowness(fault):
 
 
 @inner
-def _settle(fault, rows, others, scale, weights):
-    """Near background four steps stop short. A loss that other causes explain in full never settles, and is left so.
-    So is `events`, which errs upwards and only clears a suspect later."""
-    rate, probed = fault["rate"], max(fault["probed"], 1.0)
-    for _ in range(ENOUGH):
-        before, lost, gain = rate, 0.0, 0.0
-        for number in range(len(rows)):
-            if weights[number]:
-                ratio = rate * weights[number] / others[number]
-                lost += size_of(rows[number]["loss"], fault["pattern"]) * ratio / (1 + ratio)
-                gain += size_of(rows[number]["loss"], fault["pattern"]) * math.log1p(ratio)
-        rate = lost / probed
+def _shares_at(rate, fault, rows, others, weights):
+    """What a fault of that rate would take of the rows: in its own units, and in events. Also what it would gain."""
+    lost = events = gain = 0.0
+    for number, row in enumerate(rows):
+        if weights[number]:
+            ratio = rate * weights[number] / others[number]
+            lost += size_of(row["loss"], fault["pattern"]) * ratio / (1 + ratio)
+            events += row["loss"]["events"] * ratio / (1 + ratio)
+            gain += size_of(row["loss"], fault["pattern"]) * math.log1p(ratio)
+    return lost, events, gain
+
+
+@kernel
+def _fit(places, fault, rows, others, scale, weights):
+    """Fills in the fault's rate, events and odds. `others` is each row's rate by other causes."""
+    fault["probed"], rate = probed_by(places, fault), 1.0
+    probed = max(fault["probed"], 1.0)
+    for number, row in enumerate(rows):
+        at = hop_hit(places, fault, row)
+        weights[number] = 0.0 if at == NONE else row["path"][at]["weights"][fault["mode"]]
+    for _ in range(4):
+        lost, fault["events"], gain = _shares_at(rate, fault, rows, others, weights)
+        rate = min(lost / probed, 1.0)
+        fault["rate"], fault["odds"] = rate, scale * (gain - lost) - narrowness(fault)
+    # Near background four steps stop short. A loss that other causes explain in full never settles, and is left so.
+    is_rough = 0 < rate < NEAR_BACKGROUND and np.count_nonzero(weights) <= 2 * LEAST_EVENTS and len(rows) <= ENOUGH
+    for _ in range(ENOUGH * is_rough):
+        lost, _events, gain = _shares_at(rate, fault, rows, others, weights)
+        before, rate = rate, lost / probed
         if before - rate < rate / 1000:
             fault["rate"], fault["odds"] = rate, scale * (gain - before * probed) - narrowness(fault)
             return
 
 
 @kernel
-def _fit(places, fault, rows, others, scale, weights):
-    """Fills in its rate, events and odds. `others` is each row's rate by other causes."""
-    fault["probed"], rate, lost, events, gain = probed_by(places, fault), 1.0, 0.0, 0.0, 0.0
-    for number, row in enumerate(rows):
-        at = hop_hit(places, fault, row)
-        weights[number] = 0.0 if at == NONE else row["path"][at]["weights"][fault["mode"]]
-    for _ in range(4):
-        lost = events = gain = 0.0
-        for number, row in enumerate(rows):
-            if weights[number]:
-                ratio = rate * weights[number] / others[number]
-                lost += size_of(row["loss"], fault["pattern"]) * ratio / (1 + ratio)
-                events += row["loss"]["events"] * ratio / (1 + ratio)
-                gain += size_of(row["loss"], fault["pattern"]) * math.log1p(ratio)
-        rate = min(lost / max(fault["probed"], 1.0), 1.0)
-    fault["rate"], fault["events"], fault["odds"] = rate, events, scale * (gain - lost) - narrowness(fault)
-    if 0 < rate < NEAR_BACKGROUND and np.count_nonzero(weights) <= 2 * LEAST_EVENTS and len(rows) <= ENOUGH:
-        _settle(fault, rows, others, scale, weights)
-
-
-@kernel
 def best_fault(places, node, rows, others, pattern):
-    """`precise` is by how much it beats the best of another extent: the switch, one chip or one link."""
+    """The fault in that node that fits the rows best, in an array of one. Its `precise` is the odds by which it beats
+    the best of another extent: the switch, one chip or one link."""
     graph, has_classes, faults = places.graph, places.total.shape[1] > SORTS, np.zeros(4, FAULT)
     fault, tried, weights = faults[3], {(0, 0, 0)}, np.zeros(len(rows))
     fault["node"], fault["pattern"], is_congestion = node, pattern, pattern == QUEUE
@@ -142,11 +145,8 @@ def best_fault(places, node, rows, others, pattern):
                 fault["slot"], fault["place"], fault["port"] = slot, place_at(places, hop, slot), port
                 if fault["place"] == NONE or (is_congestion and slot != BY_SIDE + LEAVING):
                     continue
-                if (
-                    port != NONE
-                    and graph.far_port[port] != NONE
-                    and min(graph.level[graph.peer[port]], graph.level[node]) < 0
-                ):
+                is_link = port != NONE and graph.far_port[port] != NONE
+                if is_link and min(graph.level[graph.peer[port]], graph.level[node]) < 0:
                     continue  # a prober's link is not told from its NIC
                 is_bundle = port != NONE and places.is_bundle[port]
                 for option in range(16 if has_classes else 8):

@@ -9,9 +9,9 @@ import math
 import numpy as np
 
 from hopsight.cluster.messages import LARGE, PINNED, SCATTERED, SORTS
-from hopsight.localizer.evidence.known import ANY, FAULT, UNPINNED, Known
-from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
-from hopsight.localizer.evidence.places import BY_PORT, BY_WAY, ENTERING, LEAVING, PROBES, WAY
+from hopsight.localizer.evidence.known import ANY, UNPINNED, Known, new_fault, on_port, on_way
+from hopsight.localizer.evidence.losses import EATEN, SHOWN, hops_at, take
+from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES, WAY
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.tuning import (
@@ -33,14 +33,14 @@ def takes_only_full_size(fault: np.void | None) -> bool:
 
 
 def weigh_as_full_size(known: Known, node: int, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
-    """None unless its losses are nearly all of such probes, on several of its links; or at a ToR, on one uplink.
-    On a bundle, loopbacks may be spared for another reason."""
+    """Weighs such a fault if nearly all the switch's losses are of full-size probes, on several of its links; or at a
+    ToR, on one uplink. On a bundle, loopbacks may be spared for another reason."""
     places, graph = known.places, known.places.graph
     is_tor = node >= first_tor_of(graph)
     if graph.level[node] < 0 or not known.can_loop[node] or places.is_bundle[ports_of(graph, node)].any():
         return None
     for mode in (EATEN,) if is_tor else (EATEN, SHOWN):
-        hops = rows["path"][np.arange(len(rows)), np.minimum(rows["seen_at"] + (mode == EATEN), rows["hops"] - 1)]
+        hops = hops_at(rows, rows["seen_at"] + (mode == EATEN))
         is_there = (hops["node"] == node) & (hops["weights"][:, mode] > 0.5)
         if is_there.any() and (fault := _supposed(known, mode, take(rows, is_there)["loss"], hops[is_there])):
             # Losses that only a count puts on it are not among the probes of the links to it, which then fit too well.
@@ -52,8 +52,8 @@ def weigh_as_full_size(known: Known, node: int, rows: np.ndarray, work: np.ndarr
 
 
 def _supposed(known: Known, mode: int, losses: np.ndarray, hops: np.ndarray) -> list[np.void]:
-    """So many loopbacks must have passed that the same rate would have taken several. A mirror may fail to copy just
-    those probes too, so the losses need witnesses: later probes of their runs that got further, or that none does."""
+    """The fault, if so many loopbacks have passed that the same rate would have taken several. A mirror may fail to
+    copy just those probes too, so the losses need witnesses: later probes of their runs that got further."""
     places, node, events = known.places, int(hops["node"][0]), losses["events"]
     is_full = (hops["way"] == DOWN) & (hops["cell"] % SORTS == LARGE) & (losses["nic"] >= 0)
     own, others, classes = events @ is_full, events @ ~is_full, np.unique(losses["traffic"][is_full])
@@ -69,18 +69,14 @@ def _supposed(known: Known, mode: int, losses: np.ndarray, hops: np.ndarray) -> 
     is_shown = is_shown and not any(_is_on_one(ports, events[is_full]) for ports in hops["ports"][is_full].T)
     is_witnessed = events @ (is_full & (losses["flags"] & SCATTERED > 0)) > own / WIDE_MARGIN
     is_shown = is_shown and (is_witnessed or (mode == EATEN and rate > LARGE_SHARE))
-    fault, before = np.zeros(1, FAULT)[0], known.faults[node]
-    fault["node"], fault["slot"], fault["place"], fault["port"] = node, BY_WAY, places.first[node] + WAY + DOWN, NONE
-    fault["traffic"], fault["mode"] = classes[0] if len(classes) == 1 < places.total.shape[1] // SORTS else ANY, mode
-    fault["sort"], fault["rate"] = FULL_SIZE, rate
+    before, traffic = known.faults[node], classes[0] if len(classes) == 1 < places.total.shape[1] // SORTS else ANY
+    fault = on_way(places, new_fault(node, traffic=traffic, mode=mode, sort=FULL_SIZE, rate=rate), DOWN)
     return [fault] * bool(is_shown or (takes_only_full_size(before) and before["mode"] == mode))
 
 
 def _on_uplink(known: Known, losses: np.ndarray, hops: np.ndarray) -> list[np.void]:
-    places, fault, ports = known.places, np.zeros(1, FAULT)[0], hops["ports"][:, ENTERING]
-    fault["node"], fault["slot"], fault["port"] = hops["node"][0], BY_PORT + ENTERING, ports[0]
-    fault["place"], fault["mode"], fault["sort"] = places.of_port[ports[0], 0] + ENTERING, EATEN, FULL_SIZE
-    fault["traffic"] = ANY
+    places, ports = known.places, hops["ports"][:, ENTERING]
+    fault = on_port(places, new_fault(hops["node"][0], mode=EATEN, sort=FULL_SIZE), ports[0], ENTERING)
     fault["rate"] = min(losses["probes"].sum() / max(probed_by(places, fault), 1), 1)
     return [fault] * bool(ports[0] != NONE and (ports == ports[0]).all() and spares_other_uplinks(known, fault, hops))
 

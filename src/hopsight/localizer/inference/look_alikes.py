@@ -10,22 +10,18 @@ from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
 from hopsight.localizer.inference.controls import outage_odds
-from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
-from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
+from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, RANDOM
+from hopsight.localizer.inference.policed import may_be_policers
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.inference.witnesses import were_loopbacks_copied
 from hopsight.localizer.tuning import (
     ACTIVE_S,
-    DEEP_DROP,
-    ENOUGH,
     FULL_SHARE,
     LARGE_SHARE,
     LEAST_EVENTS,
     LOUD,
-    PRECISE_ODDS,
     RIVAL_ODDS,
     SILENT_S,
-    STRAY_SHAPE,
     SURE,
     WIDE_MARGIN,
 )
@@ -54,21 +50,11 @@ def is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) -> 
         return bool(fault["clustering"] > WIDE_MARGIN**2 and np.count_nonzero(is_spoiled) > 1)
     if pattern != OUTAGE or fault["mode"] == EATEN or fault["rate"] > FULL_SHARE:
         return False
-    # Only many runs tell a yet deeper one from an outage, so that is asked where they come fast.
-    known, times = evidence.known.faults[fault["node"]], weighing.rows["at"]
-    until = times[-1] if known["rate"] and known["pattern"] == QUEUE else now  # a queue that has drained was no slower
-    is_fast = fault["events"] > ENOUGH / WIDE_MARGIN * (until - times[0])
     has_egress = fault["node"] < len(evidence.site.fabric) and evidence.site.fabric.egress[fault["node"]] != EGRESS_NONE
     missing = float(evidence.mirrors.shares[fault["node"], :, ANY_COPY].max()) if has_egress else 1.0
-    if is_fast and outage_odds(evidence.known, fault, evidence.log.since(0), now - 2 * ACTIVE_S, missing) < RIVAL_ODDS:
-        return True
-    sizes = losses["arrived"].astype(float)
-    whole = DEEP_DROP**sizes / (1 - (1 - DEEP_DROP) ** sizes)
-    is_whole = losses["together"] == losses["arrived"]
-    odds = np.log(np.where(is_whole, 1 / whole, STRAY_SHAPE / (1 + STRAY_SHAPE - whole)))
-    # The runs that it spoils in part have been put on other causes, so here they count in full.
-    is_most = (2 * losses["together"] >= sizes) & (weighing.rows["explained"] == 0) & ~fits_a_policer(losses)
-    return bool((losses["events"] * np.where(is_whole, weighing.shares, is_most)) @ odds < PRECISE_ODDS)
+    odds = outage_odds(evidence.known, fault, evidence.log.since(0), now - 2 * ACTIVE_S, missing)
+    # Under policed mirrors few runs are marked. Where the shadows have ruled a queue out, those need only agree.
+    return bool(odds < (0 if weighing.sighting and weighing.sighting.is_no_queue else RIVAL_ODDS))
 
 
 def may_still_forward(evidence: Evidence, node: int, now: float) -> bool:

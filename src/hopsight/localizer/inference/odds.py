@@ -9,14 +9,14 @@ from hopsight.localizer.tuning import ALERT_ODDS, BACKGROUND, QUIET_SHARE, WIDE_
 
 
 def odds_against(rate: float, other: float, events: float) -> float:
-    """Of so many losses at that rate, against a lower one."""
+    """The odds that so many losses, at that rate, give against the `other`, lower rate."""
     ratio = max(rate / other, 1.0)
     return events * (math.log(ratio) - 1 + 1 / ratio)
 
 
 def odds_of_critical(critical: float, rate: float, events: float) -> float:
-    """For the critical loss or half of it, against what never pages. It is a true likelihood ratio, so it may be looked
-    at as often as one likes."""
+    """The odds of the critical loss, or half of it, against what never pages. It is a true likelihood ratio, so it may
+    be looked at as often as one likes."""
     quiet = QUIET_SHARE * critical
     odds = [events * (math.log(loud / quiet) - (loud - quiet) / rate) for loud in (critical, critical / 2)]
     return float(np.logaddexp.reduce(odds)) - math.log(2)
@@ -28,11 +28,11 @@ def is_past_background(weighing: Weighing) -> bool:
 
 
 def odds_of_own(weighing: Weighing) -> float:
-    """Against background. A small share of each of a known fault's many losses is only an error in that one's rate, and
-    would lift a sound switch's few above it. So would a row that stands for many, which may have been unlike it;
-    and a neighbour's background, which is this switch's loss only if a copy went missing as well."""
-    fault, events = weighing.fault, weighing.rows["loss"]["events"] * weighing.shares
-    is_unplaced = weighing.rows["path"]["weights"][np.arange(len(events)), weighing.hops, fault["mode"]] < 0.5
+    """The odds of a weighed fault against background. Three things would lift a sound switch's few losses above that,
+    and are left out: a small share of each of a known fault's many, a row that stands for many unlike ones, and a
+    neighbour's background that lacks a copy."""
+    fault, events = weighing.fault, weighing.own_events
+    is_unplaced = weighing.own_hops["weights"][:, fault["mode"]] < 0.5
     is_unplaced &= fault["rate"] < WIDE_MARGIN**2 * BACKGROUND  # those of a louder fault are likelier its own
     own = 1 - events[is_unplaced | ((weighing.rows["explained"] > 0) & (weighing.shares < 0.5))].sum() / events.sum()
     most = WIDE_MARGIN / 2 * weighing.shares.sum()

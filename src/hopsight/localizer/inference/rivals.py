@@ -48,7 +48,7 @@ DIGIT_BITS, NUMBER_BITS = 11, 30
 
 @inner
 def probed_at(row, at, slot, fault):
-    """Lately; in the fault's units, and of loopbacks or routed probes alone if it hits only those."""
+    """How much the row's place in that slot had lately been probed, in the fault's units and sorts."""
     routed, pinned = row["probed"][at - row["seen_at"], slot, 0], row["probed"][at - row["seen_at"], slot, 1]
     own = 1.0 if row["loss"]["arrived"] < 2 else 0.1  # the lost probe's, in case it was not counted
     probed = pinned[unit_of(fault["pattern"], True)] * (fault["sort"] & UNPINNED == 0)
@@ -75,7 +75,7 @@ def _put(entries, filled, place, kind, parent, number, node, chance, cost):
 
 @kernel
 def _put_faults(places, fault, row, number, at, chances, entries, filled):
-    """Of other switches; and of the fault's own, if congestion is what is supposed. The far end of the fault's own link
+    """Adds the faults that could have had the row at that hop; the suspect's only against a queue. Its link's far end
     is no rival, since an alert on either end names the link. Another switch is not held to any pattern of loss. But
     its link to the suspect is held to the suspect's: a fault on each link would otherwise win by what chance does to
     runs, which is more than a switch with two links can make up. Its queues and policers are rivals of their own."""
@@ -109,15 +109,12 @@ def _put_faults(places, fault, row, number, at, chances, entries, filled):
 
 @kernel
 def _put_sound_gear(places, fault, row, number, at, chances, entries, filled):
-    """Hosts, full queues and policers of IP-in-IP, at any switch."""
+    """Adds the hosts, full queues and policers of IP-in-IP that could have had the row at that hop."""
     hop, node, cost = row["path"][at], signed(row["path"][at]["node"]), FAULT_COST - RARE_COST
     shown = hop["weights"][SHOWN] * (hop["weights"][SHOWN] > NEGLIGIBLE and places.graph.level[node] >= 0)
     for slot in (BY_SIDE + LEAVING, BY_PORT + LEAVING):
-        place, probed, extra = (
-            place_at(places, hop, slot),
-            probed_at(row, at, slot, fault),
-            RARE_COST / 2 * (slot > BY_PORT),
-        )
+        place, probed = place_at(places, hop, slot), probed_at(row, at, slot, fault)
+        extra = RARE_COST / 2 * (slot > BY_PORT)
         by_host = hop["weights"][HOST] * chances[ANYTHING] / probed
         filled = _put(entries, filled, place, HOST, NONE, number, node, by_host, cost + extra)
         by_queue = shown * chances[QUEUE] / probed * (fault["pattern"] != QUEUE or node != fault["node"])
@@ -136,7 +133,7 @@ def _put_sound_gear(places, fault, row, number, at, chances, entries, filled):
 
 @kernel
 def _put_unnamed(places, fault, row, number, at, chances, entries, filled):
-    """For a hop that no copy showed."""
+    """Adds the layer and the links that could have had the row at a hop that no copy showed."""
     behind, weight = row["path"][at - 1], weight_of(row["path"][at]) * chances[ANYTHING]
     if behind["node"] == NONE or weight < NEGLIGIBLE**2:
         return filled
@@ -155,7 +152,7 @@ def _put_unnamed(places, fault, row, number, at, chances, entries, filled):
 
 @kernel
 def list_rivals(places, fault, rows, chances):
-    """Their entries, in order of key. `chances` has each row's for each pattern."""
+    """The ENTRY of each rival for each row, in order of key. `chances` has each row's for each pattern."""
     entries, filled = np.empty(len(rows) * NEAR_HOPS * MOST_ENTRIES, ENTRY), 0
     for number, row in enumerate(rows):
         for at in near_hops(row):

@@ -4,7 +4,7 @@ import numpy as np
 
 from hopsight.cluster.messages import WHOLE_RUN
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.losses import EATEN, SHOWN
+from hopsight.localizer.evidence.losses import EATEN, SHOWN, last_hops, next_hops
 from hopsight.localizer.inference.patterns import OUTAGE
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
@@ -23,10 +23,9 @@ def shares_outages_with_far_end(evidence: Evidence, weighing: Weighing) -> bool:
     is_brief = fault["pattern"] == OUTAGE and fault["rate"] < LONGEST_SHARE
     if not (is_brief and is_on_link.py_func(site.graph, fault)):
         return False
-    moments, logged = np.unique(weighing.rows["sent_by"][weighing.shares > 0.5]), evidence.log.since(0)
-    logged = logged[np.searchsorted(logged["at"], weighing.rows["at"][0]) :]
-    every = np.arange(len(logged))
-    last, ahead = (logged["path"][every, np.minimum(logged["seen_at"] + step, logged["hops"] - 1)] for step in (0, 1))
+    moments = np.unique(weighing.rows["sent_by"][weighing.shares > 0.5])
+    logged = evidence.log.after(weighing.rows["at"][0])
+    last, ahead = last_hops(logged), next_hops(logged)
     theirs, other, mode = (last, ahead, SHOWN) if fault["mode"] == EATEN else (ahead, last, EATEN)
     is_theirs = (theirs["node"] == site.graph.peer[fault["port"]]) & (theirs["weights"][:, mode] > 0.5)
     is_theirs &= ~np.isin(other["node"], (fault["node"], NONE))

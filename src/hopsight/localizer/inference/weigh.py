@@ -9,15 +9,22 @@ import numpy as np
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import PINNED, SCATTERED
 from hopsight.localizer.budget import crowding_of
-from hopsight.localizer.evidence.known import UNPINNED, Known, acts_at, is_hit, known_rate, unnamed_rate
-from hopsight.localizer.evidence.losses import EATEN, SHOWN, near_hops, take
+from hopsight.localizer.evidence.known import (
+    UNPINNED,
+    Known,
+    acts_at,
+    changed,
+    is_hit,
+    known_rate,
+    link_stage,
+    unnamed_rate,
+)
+from hopsight.localizer.evidence.losses import EATEN, SHOWN, hops_at, near_hops, take
 from hopsight.localizer.evidence.places import (
     BY_CHIP,
     BY_PORT,
     BY_SIDE,
     BY_WAY,
-    ENTERING,
-    LEAVING,
     PROBES,
     RUNS,
     WAY,
@@ -67,11 +74,30 @@ class Weighing(NamedTuple):
     unseen: float  # its rate would be this many times higher, were no loud fault far ahead supposed for missing copies
     sighting: Sighting | None = None  # if the shadows have shown this fault too
 
+    @property
+    def own_hops(self) -> np.ndarray:
+        """For each row, the HOP at which the fault would have lost it."""
+        return hops_at(self.rows, self.hops)
+
+    @property
+    def own_events(self) -> np.ndarray:
+        """Each row's events, times the chance that they are the fault's."""
+        return np.asarray(self.rows["loss"]["events"] * self.shares)
+
+    @property
+    def sure_events(self) -> np.ndarray:
+        """Each row's events if they are surely the fault's, and otherwise 0."""
+        return np.asarray(self.rows["loss"]["events"] * (self.shares > SURE))
+
+
+def if_clear_of_rivals(weighing: Weighing | None) -> Weighing | None:
+    return weighing if weighing and weighing.margin > RIVAL_ODDS else None
+
 
 def _is_on_every_link(known: Known, fault: np.void, hops: np.ndarray) -> bool:
-    """About evenly, on one side. More losses then cannot tell the switch from a fault on each link, and would only
-    magnify the errors in the links' counts."""
-    graph, ports = known.places.graph, hops["ports"][:, LEAVING if fault["mode"] == SHOWN else ENTERING]
+    """Whether the losses lie about evenly on all links of one side. More losses then cannot tell the switch from a
+    fault on each link, and would only magnify the errors in the links' counts."""
+    graph, ports = known.places.graph, hops["ports"][:, link_stage(fault)]
     ports, counts = np.unique(ports[ports != NONE], return_counts=True)
     if fault["slot"] >= BY_CHIP or len(ports) < 2:
         return False
@@ -88,10 +114,10 @@ def weigh(
     may_police: bool = True,
     costs: Callable[[np.ndarray], np.ndarray] | None = None,
 ) -> Weighing | None:
-    """None if it could have lost none of the rows. A control may have ruled out some rivals: those at the `cleared`
+    """Weighs the fault, unless it could have lost no row. A control may have ruled out the rivals at the `cleared`
     places, and with `may_police` false, a policer of IP-in-IP at the fault's own switch. Given the rivals, `costs`
     says what other evidence adds to the cost of the fault, and then of each."""
-    fault, work = np.array([supposed])[0], allowance() if work is None else work
+    fault, work = changed(supposed), allowance() if work is None else work
     work -= PER_WEIGHING + PER_ROW * len(rows)
     most_margin = np.inf if len(rows) < MOST_ROWS else 0.0
     numbers = np.flatnonzero(fault["sort"] & np.where(rows["loss"]["nic"] == NONE, UNPINNED, PINNED) == 0)
@@ -149,7 +175,7 @@ def weigh(
 
 @kernel
 def _spares_loopbacks(places, fault, rows):
-    """Only a run's first visit counts: a policer leaves the later ones only what it let through."""
+    """Whether loopbacks that the fault does not hit pass its switch unharmed, as they would not at a policer."""
     probed, lost = 0.0, 0.0
     for way in (DOWN, BOUNCE):
         is_inside = False
@@ -208,8 +234,8 @@ def _lost_lately(fault, rows, hops, number, slot):
 
 @kernel
 def _rate_of_member(places, fault, rows, hops, number):
-    """A run keeps to one member of a bundle, which may have all of the bundle's loss. This is the rate that would best
-    fit the row's run, as far as its bundles' loss allows; 0 if it crossed none there."""
+    """The rate that best fits the row's run, if one member of a bundle has all of that bundle's loss; 0 if it crossed
+    no bundle there. A run keeps to one member."""
     row, most = rows[number], 0.0
     for stage in range(2):
         port = row["path"][hops[number]]["ports"][stage]
@@ -223,8 +249,8 @@ def _rate_of_member(places, fault, rows, hops, number):
 
 @kernel
 def _thinned_by_other_way(fault, rows, hops):
-    """A port's probes are not counted by way. If it loses only those that turn across its switch, then it takes this
-    many times more of them than of all; its runs would otherwise seem to lose in clusters, as at a full queue."""
+    """How many times more a port loses of the probes that turn across its switch than of all, if it loses only those.
+    Its probes are not counted by way, so its runs would otherwise seem to lose in clusters, as at a full queue."""
     lost = across = on_side = on_way = 0.0
     for number in np.flatnonzero(hops != NONE) if fault["port"] != NONE else hops[:0]:
         row = rows[number]
@@ -275,8 +301,8 @@ def _read_runs(places, fault, rows):
 
 @inner
 def _unnamed_rate_of(places, fault, row):
-    """A fault that eats copies, or is on a link, also loses routed probes that no copy ties to it. They are no evidence
-    either way."""
+    """The rate at which the fault loses such a routed probe with no copy to show it. Those are no evidence either
+    way."""
     graph, last = places.graph, row["path"][row["seen_at"]]
     if last["node"] == NONE or row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"] != NONE:
         return 0.0

@@ -13,8 +13,8 @@ MOST_FOUND = 0.25  # chosen: of those expected; copies that are lost one by one 
 
 
 def were_loopbacks_copied(history: History, node: int, vanished: np.ndarray) -> bool:
-    """A mirror that was dark for that share of the routed runs would have missed as large a share of the loopbacks
-    that turned at its ToR in the same seconds. `vanished` are the rows of those runs."""
+    """Whether the ToR's mirror copied its loopbacks while the `vanished` runs were lost. Had it been dark for that
+    share of the routed runs, it would have missed as large a share of the loopbacks in the same seconds."""
     if not len(vanished):
         return False
     first, last, losses = float(vanished["at"][0]), float(vanished["at"][-1]), vanished["loss"]

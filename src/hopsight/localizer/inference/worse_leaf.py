@@ -7,7 +7,7 @@ would take as many of the same routed probes from every leaf. Once that is refut
 import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.losses import take
+from hopsight.localizer.evidence.losses import last_hops, next_hops, take
 from hopsight.localizer.evidence.places import BY_CHIP
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.weigh import Weighing
@@ -15,11 +15,11 @@ from hopsight.localizer.tuning import RIVAL_ODDS
 
 
 def weigh_as_worse_leaf(evidence: Evidence, node: int, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
-    """None unless it is such a leaf, and no other rival comes close."""
+    """Weighs such a leaf without its ToRs as rivals. None for any other switch, or if another rival comes close."""
     if node not in evidence.pods.worse_leaves:
         return None
-    rows = take(rows, np.flatnonzero(rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]] == node))
-    ahead = rows["path"]["node"][np.arange(len(rows)), rows["seen_at"] + 1]
+    rows = take(rows, np.flatnonzero(last_hops(rows)["node"] == node))
+    ahead = next_hops(rows)["node"]
     to_tors = np.flatnonzero(ahead >= evidence.site.fabric.first_tor)
     rows["path"]["weights"][to_tors, rows["seen_at"][to_tors] + 1] = 0
     found = best_weighing(evidence.known, node, rows, work=work) if len(to_tors) else None

@@ -7,8 +7,8 @@ import numpy as np
 from hopsight.base.records import Wait
 from hopsight.cluster.messages import HELD, LARGE, PINNED, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import ANY
-from hopsight.localizer.evidence.losses import EATEN, HOST, take
+from hopsight.localizer.evidence.known import ANY, changed
+from hopsight.localizer.evidence.losses import EATEN, HOST, hops_at, last_hops, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, ENTERING, LEAVING
 from hopsight.localizer.inference.beside import is_placed_at, keeps_to_one_neighbour
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, weigh_elsewhere
@@ -46,11 +46,11 @@ from hopsight.topology.graph import BOUNCE, NONE, UP, UPPER
 
 
 def is_past_burst(weighing: Weighing, now: float) -> bool:
-    """Whole runs that another cause explains better, as a policer does when it is first met, and that have all but
-    stopped. They would go on being the best fit, and hide a quiet fault for as long as they were counted."""
+    """Whether the lead is of whole runs that another cause explains better, and that have all but stopped. They would
+    go on being the best fit, and hide a quiet fault for as long as they were counted."""
     if weighing.margin >= 0 or weighing.fault["pattern"] != OUTAGE or not is_promising(weighing.fault):
         return False
-    events = weighing.rows["loss"]["events"] * weighing.shares
+    events = weighing.own_events
     return bool(
         events[weighing.rows["at"] > now - SILENT_S / 2].sum() < (events.sum() - LEAST_EVENTS / 2) / WIDE_MARGIN
     )
@@ -81,16 +81,16 @@ def aim_at(weighing: Weighing) -> Aim:
 
 
 def _port_to_only_prober(weighing: Weighing) -> int:
-    """No fault is fitted to a prober's link. But one that takes only that prober's probes may well lie there."""
+    """The port to the one prober whose probes alone the fault takes, or NONE. No fault is fitted to such a link."""
     rows, hops = take(weighing.rows, weighing.shares > 0.5), weighing.hops[weighing.shares > 0.5]
-    ports = rows["path"]["ports"][np.arange(len(rows)), hops]
+    ports = hops_at(rows, hops)["ports"]
     ports = np.select([hops == 1, hops == rows["hops"] - 2], [ports[:, ENTERING], ports[:, LEAVING]], NONE)
     counts = np.bincount(ports + 1, minlength=1)
     return int(counts.argmax()) - 1 if counts.max() >= max(SURE * len(rows), LEAST_EVENTS) else NONE
 
 
 def needs_far_end(evidence: Evidence, trial: Trial) -> bool:
-    """To name its link. A switch that has no other link from above could always have lost the same probes."""
+    """Whether the far end of the lead's link must be tried too, since it could always have lost the same probes."""
     lead, port = trial.lead, trial.aim.port
     if lead is None or trial.wait is not Wait.rival:
         return lead is not None and trial.wait is Wait.far_end
@@ -103,11 +103,11 @@ def needs_far_end(evidence: Evidence, trial: Trial) -> bool:
 
 
 def may_be_worse_for_large(evidence: Evidence, weighing: Weighing) -> bool:
-    """Bit errors take small probes too. Among many of those, a fault that is due a page reads as a warning's."""
-    fault, critical = np.array([weighing.fault])[0], evidence.site.alerting.critical
+    """Whether a fault that reads as a warning's may be due a page for its large probes, as with bit errors."""
+    fault, critical = changed(weighing.fault), evidence.site.alerting.critical
     if fault["pattern"] != RANDOM or fault["rate"] > critical / 2 or fault["sort"] & LARGE:
         return False
-    hops = weighing.rows["path"][np.arange(len(weighing.rows)), weighing.hops]
+    hops = weighing.own_hops
     if fault["node"] >= evidence.site.fabric.first_tor and (hops["way"] == UP).all():
         return False  # a reply is always small
     fault["sort"] |= LARGE
@@ -124,8 +124,7 @@ def _may_be_own(evidence: Evidence, followed: Followed, lead: np.void, rows: np.
     else. Quiet random loss does not cut runs, and a fault that took routed probes would take those again.
     """
     fault = followed.fault
-    wide, losses = np.array([fault])[0], rows["loss"]
-    wide["traffic"], wide["sort"] = ANY, 0
+    wide, losses = changed(fault, traffic=ANY, sort=0), rows["loss"]
     is_like = is_placed_at(wide, rows) | (losses["flags"] & TAIL == 0)
     if fault["pattern"] == RANDOM and fault["rate"] < LOUD and lead["rate"] < GROSS_LOSS:
         is_like &= ~fits_a_policer(losses) | (losses["together"] == 1)
@@ -163,10 +162,10 @@ def is_of_slow_hosts(weighing: Weighing) -> bool:
 
 
 def note_recurrence(evidence: Evidence, trial: Trial, followed: Followed, weighing: Weighing, sought: float) -> None:
-    """A port's few probes must not be set against what the whole switch loses to background. Nor is a fault that
-    took a probe here and there going on, when a policer beside it takes whole runs."""
+    """Notes how much of a new lead may be the followed fault's. A port's few probes must not be set against the whole
+    switch's background. Nor does random loss go on just because a policer beside it takes whole runs."""
     fault, rows, spell_s = followed.fault, weighing.rows, followed.spell.seconds
-    events = rows["loss"]["events"] * weighing.shares
+    events = weighing.own_events
     is_there = may_be_there(evidence.places, fault, rows) if is_narrow(fault) else np.ones(len(rows), bool)
     followed.is_elsewhere = trial.is_promising and _is_elsewhere(evidence, trial, followed, weighing, sought)
     is_unproved = trial.is_promising and weighing.margin < RIVAL_ODDS
@@ -194,11 +193,10 @@ def has_losses_unlike_a_queues(evidence: Evidence, followed: Followed, worked_on
     fault, (probed, since) = followed.fault, followed.spell.probed
     if fault["pattern"] == QUEUE or followed.is_going_on:
         return False
-    rows = evidence.log.since(0)
-    rows = rows[np.searchsorted(rows["at"], since) :]
+    rows = evidence.log.after(since)
     losses = rows["loss"]
     is_plain = (losses["arrived"] > RUN / 2) & (losses["flags"] & (HELD | SLOW_HOST) == 0)
-    is_plain &= rows["path"]["weights"][np.arange(len(rows)), rows["seen_at"], HOST] < 0.5
+    is_plain &= last_hops(rows)["weights"][:, HOST] < 0.5
     if worked_on is not None:
         is_plain &= ~could_lose(evidence.places, worked_on, rows)
     rows = take(rows, np.flatnonzero(is_plain & (rows["explained"] < KNOWN_MARGIN * fault["rate"])))

@@ -181,7 +181,7 @@ class Screen:
         return bool(_worst_test(self.tables.tests, self.tables.probes, int(node))[3] > self.tables.needed + STRONG_ODDS)
 
     def forget_loopbacks(self, nodes: np.ndarray) -> None:
-        """Of switches at a link that has turned out to be blocked. Their odds would take half a minute to fade."""
+        """Clears the odds that lost loopbacks gave those switches, which would take half a minute to fade."""
         tests, is_tor = self.tables.tests, nodes >= self._evidence.site.fabric.first_tor
         for name in ("odds", "spread", "lost"):
             tests[name][nodes[~is_tor]] = tests[name][nodes, BOUNCE] = 0
@@ -193,7 +193,7 @@ class Screen:
         return bool(self.tables.suspicions[node, LOUDER]["excess"] <= 0)
 
     def forget_loud(self, node: int) -> np.ndarray:
-        """Until a loud cause at that node is known, all that share a path with it seem to lose. Returns those."""
+        """Clears and returns the other nodes that seemed to lose much, until a loud cause at this one was known."""
         nodes = _forget_loud(self.tables.tests.reshape(len(self.tables.tests), -1))
         nodes = nodes[nodes != node]
         self.tables.suspicions["excess"][nodes] = 0
@@ -302,7 +302,7 @@ def _weight(row, hop):
 
 @inner
 def _weight_at(row, node):
-    """For all the probe's visits. A routed probe crosses its ToR twice, and a suspect is no rival to itself."""
+    """The node's weight over all the probe's visits. A routed probe crosses its ToR twice."""
     weight = 0.0
     for hop in row["path"][: row["hops"]]:
         weight += _weight(row, hop) if hop["node"] == node else 0.0
@@ -350,7 +350,7 @@ def _gap_at_lowest(graph, tables, row):
 
 @inner
 def _share(test, gap):
-    """Of a loss, for a switch above its rack. A large fleet always has racks that lose many probes in a row. Were those
+    """How much of a loss counts at a switch above its rack. Some racks always lose many probes in a row. Were those
     also noise at the borders and probers, they would hide every other rack's losses."""
     return min(WIDE_MARGIN * gap * max(test["noise"], SOUGHT[LOUDER]), 1.0)
 

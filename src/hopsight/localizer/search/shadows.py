@@ -12,7 +12,7 @@ from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.search.screen import LOUDER, Screen
 from hopsight.localizer.search.sighted import aim_at_way
 from hopsight.localizer.search.streams import BOUNCED, HOMEWARD, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
-from hopsight.localizer.search.trial import Aim, Stage
+from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import CLEAR_ODDS, CRITICAL_ODDS, FULL_RATE, SEARCH_STEP, SOUGHT
 from hopsight.plan.rounds import RUN
@@ -30,7 +30,7 @@ class ShadowStreams:
         self._streams, self._random = Streams(evidence, trials), Random(0)
 
     def wanted(self, now: float) -> list[list[Stream]]:
-        """For the switches that seem to lose; and for the other suspects and the hunches."""
+        """Two lists of streams: for the switches that seem to lose, and for the other suspects and the hunches."""
         if not (is_policed := np.isfinite(self._evidence.policers.limits[COPIES])).any():
             return []
         trials, losing, others = self._trials, list[Stream](), list[Stream]()
@@ -38,7 +38,7 @@ class ShadowStreams:
         for node, trial in trials.items():
             if trial.is_loud or (trial.was_critical and trial.is_active(now)):
                 odds[node] = -np.inf
-            elif trial.stage in (Stage.suspect, Stage.proved) and node < len(self._site.fabric):
+            elif trial.stage.is_urgent and node < len(self._site.fabric):
                 aims[node] = trial.sighted or Aim(trial.aim.way, trial.aim.cell | LARGE, trial.aim.port)
         hunches = self._hunches(odds, [*aims]) if trials.sighted or self._evidence.known.faults["rate"].any() else {}
         wanted = hunches | aims
@@ -57,7 +57,7 @@ class ShadowStreams:
         return [[it._replace(marked=False) for it in each if it.kind != HOMEWARD] for each in (losing, others)]
 
     def _likeliest(self, nodes: list[int], is_policed: np.ndarray, now: float) -> list[int]:
-        """As many as the budget has places for, in the order given. Each policed mirror earns one place, and most
+        """The nodes that the budget has places for, in the order given. Each policed mirror earns one place, and most
         are given up while the localizer or a prober is short of CPU."""
 
         def need(node: int) -> tuple[bool, ...]:
@@ -84,7 +84,7 @@ class ShadowStreams:
         return {node: aim_at_way(self._site, node, *divmod(int(odds[node].argmax()), odds.shape[2])) for node in nodes}
 
     def _through_and_round(self, node: int, aim: Aim, run: int) -> list[Stream]:
-        """Those that it seems to lose; others through it; and some through its neighbours alone."""
+        """Shadows like those that it seems to lose, others through it, and some through its neighbours alone."""
         graph, can_loop, rate = self._site.graph, self._evidence.can_loop, SHADOW_RATE / SEARCH_STEP
         streams = self._streams.through(node, aim, SHADOW_RATE, run)
         is_routed, nodes = streams[0].kind == ROUTED, self._site.nodes

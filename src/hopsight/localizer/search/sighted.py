@@ -22,7 +22,7 @@ KEPT_S = 2.0  # chosen: a sighting stands for so long. Near its bar it comes and
 
 
 class Sighted(dict[int, Sighting]):
-    """By node."""
+    """Each sighted node's latest sighting."""
 
     def __init__(self, evidence: Evidence) -> None:
         self._evidence, self._due_at, self._seen_at = evidence, -math.inf, dict[int, float]()
@@ -46,7 +46,7 @@ class Sighted(dict[int, Sighting]):
         return True
 
     def aim_of(self, node: int) -> Aim | None:
-        """At large probes like the shadows that it lost. None unless a few marked losses may make a new page of it."""
+        """An aim at large probes like the lost shadows. None unless a few marked losses may make a new page of it."""
         if not (sighting := self.get(node)) or sighting.rate < SOUGHT[LOUDER] / 2:
             return None
         site, places, way, port = self._evidence.site, self._evidence.places, sighting.way, NONE

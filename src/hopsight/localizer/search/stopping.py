@@ -6,10 +6,9 @@ import numpy as np
 
 from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import ANY, FAULT
+from hopsight.localizer.evidence.known import changed, new_fault
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.members import is_on_bundle, over_all_members
-from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE
 from hopsight.localizer.evidence.places import ALL, BY_ALL, PROBES
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.controls import lost_at_hosts
@@ -31,7 +30,7 @@ from hopsight.localizer.tuning import (
     SILENT_S,
     SMALL_SHARE,
 )
-from hopsight.topology.graph import BOUNCE, LOWER, NONE, UP
+from hopsight.topology.graph import BOUNCE, LOWER, UP
 
 
 def odds_of_loss(events: float, probed: float, sought: float) -> float:
@@ -40,18 +39,18 @@ def odds_of_loss(events: float, probed: float, sought: float) -> float:
 
 
 def is_due_second_count(trial: Trial) -> bool:
-    """Both the screen and its own first losses pointed to it. Its count may span a gap between two outages, or one
-    in the copies, as when an analyzer dies; and once it is cleared, its loss is taken for noise."""
+    """Whether a suspect that seems clear is counted once more, since the screen and its first losses both pointed to
+    it. Its count may span a gap between two outages, or in the copies. Once cleared, its loss is taken for noise."""
     return trial.is_strong and trial.lost_at > trial.staged_at and not (trial.was_recounted or trial.is_congested)
 
 
 def may_eat_replies(evidence: Evidence, trial: Trial) -> bool:
-    """Replies that a ToR drops with their copies look like its hosts' own losses. Only loopbacks can tell."""
+    """Whether a ToR's hosts seem to lose a few probes. It may be dropping their replies with the copies, which only
+    loopbacks can show."""
     if trial.aim.way == BOUNCE or trial.is_promising or not evidence.can_loop[trial.node]:
         return False
-    fault = np.zeros(1, FAULT)[0]
-    fault["node"], fault["port"], fault["traffic"] = trial.node, NONE, ANY
-    return bool(LEAST_EVENTS / 2 <= lost_at_hosts(fault, evidence.log.since(trial.first_row), 0.0) < ENOUGH)
+    lost = lost_at_hosts(new_fault(trial.node), evidence.log.since(trial.first_row), 0.0)
+    return bool(LEAST_EVENTS / 2 <= lost < ENOUGH)
 
 
 def probes_through(evidence: Evidence, node: int) -> float:
@@ -59,8 +58,8 @@ def probes_through(evidence: Evidence, node: int) -> float:
 
 
 def has_overrun_mirror(evidence: Evidence, trial: Trial, now: float) -> bool:
-    """Its count is of far more probes than can have been copied, as when a policer is first met. Those would clear
-    it, or make its loss read too low to page."""
+    """Whether it has counted far more probes than can have been copied, as when a policer is first met. Those would
+    clear it, or make its loss read too low to page."""
     limit = evidence.policers.limits[COPIES, trial.node]
     if math.isinf(limit) or (trial.lead is not None and trial.lead["events"] > 2 * LEAST_EVENTS):
         return False
@@ -69,30 +68,17 @@ def has_overrun_mirror(evidence: Evidence, trial: Trial, now: float) -> bool:
     )
 
 
-def has_counted_a_gap(evidence: Evidence, trial: Trial) -> bool:
-    """A mirror's first gap is taken for its end, and all probes are counted meanwhile. Once it is back, the losses
-    that its copies show would be set against those too, and read too low."""
-    mirrors, node = evidence.mirrors, trial.node
-    if not mirrors.is_flickering[node]:
-        by_size = zip(mirrors.shares[node, :, ANY_COPY].tolist(), mirrors.in_view[node].tolist(), strict=True)
-        trial.was_dark |= any(missing > DARK_SHARE and in_view == 1 for missing, in_view in by_size)
-    return bool(trial.was_dark and mirrors.is_flickering[node] and trial.is_promising)
-
-
-def is_misled_by_a_gap(evidence: Evidence, trial: Trial, now: float) -> bool:
-    """When an analyzer fails, the looks of that second wait and then come together, so no pass finds the mirror dark.
-    What the switch lost meanwhile seems dropped before its copy. That fits best and cannot be proved, and at a large
-    fleet's rate of probes it takes many seconds to outweigh."""
-    if not evidence.mirrors.is_flickering[trial.node]:
+def spans_start_of_gaps(evidence: Evidence, trial: Trial, now: float) -> bool:
+    """Whether its count began before its mirror was known to have gaps. The probes of the first gap were all counted,
+    and what the switch lost of them seems dropped before its copy. Its loss would read too low, or not be proved."""
+    if not (is_flickering := evidence.mirrors.is_flickering[trial.node]):
         trial.steady_at = now
-        return False
-    seems_eaten = trial.lead is not None and trial.is_promising and trial.lead["mode"] == EATEN
-    return bool(seems_eaten and trial.steady_at >= trial.began_at)
+    return bool(is_flickering and trial.is_promising and trial.steady_at >= trial.began_at)
 
 
 def has_stopped(evidence: Evidence, trial: Trial) -> bool:
-    """Its losses were a burst, as when a policer is first met. Those can prove nothing now, and they would keep it
-    from being cleared, or hide a quiet fault."""
+    """Whether its losses were a burst, as when a policer is first met. Those can prove nothing now, and they would
+    keep it from being cleared, or hide a quiet fault."""
     if trial.lead is None or not trial.is_promising or trial.lost_at < trial.began_at:
         return False
     missing = trial.lead["events"] * (probes_through(evidence, trial.node) / (trial.crossed_by_then + 1) - 1)
@@ -101,8 +87,8 @@ def has_stopped(evidence: Evidence, trial: Trial) -> bool:
 
 
 def has_enough(evidence: Evidence, trial: Trial, now: float) -> bool:
-    """More losses would add nothing, and the first may date from before a neighbour's fault was known. But a count
-    by uplink takes many hundreds."""
+    """Whether more losses would add nothing, so that the count should begin again: the first may date from before a
+    neighbour's fault was known. But a count by uplink takes many hundreds."""
     is_full = evidence.news[trial.node] > 2 * ENOUGH and now - trial.began_at > 2
     if not is_full or trial.lead is None or trial.lead["events"] <= ENOUGH:
         return False
@@ -123,14 +109,13 @@ def _telling_probes(evidence: Evidence, followed: Followed) -> np.void:
 def count_telling(evidence: Evidence, followed: Followed, looks_shut: bool, now: float) -> float:
     """The probes that have crossed the fault's place, each as far as its loss would have been told."""
     fault = _telling_probes(evidence, followed)
-    looped, node = np.array([fault])[0], int(fault["node"])
+    node, mirrors, counted = int(fault["node"]), evidence.mirrors, changed(fault)
     is_silent = evidence.has_silent_host(int(fault["port"]), now)  # it may be off, and then carries nothing
     count = probed_at_port if is_silent else probed_by
-    looped["sort"] |= PINNED
-    every, mirrors = np.array([fault])[0], evidence.mirrors
     if not mirrors.is_heard(now, node) and mirrors.in_view[node].max() < 1:
-        every["mode"] = looped["mode"] = EATEN  # one that was a little lossy before it stopped reads as policed
-    probed, loopbacks = count(evidence.places, every), count(evidence.places, looped)
+        counted["mode"] = EATEN  # one that was a little lossy before it stopped reads as policed
+    looped = changed(counted, sort=counted["sort"] | PINNED)
+    probed, loopbacks = count(evidence.places, counted), count(evidence.places, looped)
     if followed.aim.way != UP and evidence.needs_replies(fault):
         routed, (before, told) = probed - loopbacks, followed.count.routed
         if abs(routed - before) > SMALL_SHARE:  # and not by rounding
@@ -141,9 +126,9 @@ def count_telling(evidence: Evidence, followed: Followed, looks_shut: bool, now:
 
 
 def may_go_on_unnamed(evidence: Evidence, trial: Trial, followed: Followed, now: float) -> bool:
-    """Where only routed probes can show it, some losses are never weighed against it, while the probes that get
-    through are counted for it: runs that vanish at a ToR that sends no copies, and replies that a switch drops
-    without a copy, since none says where they went next."""
+    """Whether the fault may go on in losses that are never weighed against it, where only routed probes can show it:
+    runs that vanish at a ToR that sends no copies, and replies that a switch drops without a copy, since none says
+    where they went next. The probes that get through are counted for it all the same."""
     fault, probed = followed.fault, followed.count.probed
     way, can_loop = followed.aim.way, evidence.can_loop_at(fault)
     if can_loop and (trial.node < evidence.site.fabric.first_tor or way == BOUNCE):
@@ -161,6 +146,6 @@ def may_go_on_unnamed(evidence: Evidence, trial: Trial, followed: Followed, now:
 
 
 def _in_units_of(fault: np.void, losses: np.ndarray) -> np.ndarray:
-    """A fault that takes whole runs is set against runs, and one stray probe is only a small part of one."""
+    """Each loss's events, in runs if the fault takes whole runs. One stray probe is only a small part of one."""
     share = losses["together"] / losses["arrived"].clip(1)
     return losses["events"] * (share if fault["pattern"] in (OUTAGE, FLOWS) else 1)

@@ -28,6 +28,11 @@ class Stage(Enum):
     proved = "it is probed hard, until the fault's extent and severity are settled too"
     followed = "it is probed just enough to see its fault change or end"
 
+    @property
+    def is_urgent(self) -> bool:
+        """Whether a trial at this stage comes first for probes, and is weighed in every pass."""
+        return self in (Stage.suspect, Stage.proved)
+
 
 NEXT_STAGES = {  # any of the first three may also end
     Stage.suspect: {Stage.lingering, Stage.quiet, Stage.proved, Stage.followed},
@@ -69,7 +74,6 @@ class Suspect:
     is_explained: bool = False  # its lead, by other switches' known faults
     promising_since: float = math.inf
     crossed_by_then: float = 0.0  # marked probes, when its last loss was weighed
-    was_dark: bool = False  # its mirror seemed to have stopped
     steady_at: float = -math.inf  # when its mirror was last known to have had no gap
     _judged: tuple[np.void | None, bool] = field(default=(None, False), repr=False)  # a lead, and `is_promising`
 
@@ -109,12 +113,12 @@ class Suspect:
 
     @property
     def is_likely(self) -> bool:
-        """To turn out faulty, by its own marked probes or by the baseline."""
+        """Whether it is likely to turn out faulty, by its own marked probes or by the baseline."""
         return self.is_promising or (self.stage is Stage.suspect and self.is_screened)
 
     @property
     def is_doubted(self) -> bool:
-        """It has lost too much to read healthy."""
+        """Whether it has lost too much to read healthy."""
         return self.lead is not None and self.lead["events"] > LEAST_EVENTS - 1 and self._odds_of_lead() > HEALTHY_ODDS
 
     def _odds_of_lead(self) -> float:

@@ -38,15 +38,14 @@ from hopsight.localizer.search.leads import (
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
 from hopsight.localizer.search.sighted import Sighted
 from hopsight.localizer.search.stopping import (
-    has_counted_a_gap,
     has_enough,
     has_overrun_mirror,
     has_stopped,
     is_due_second_count,
-    is_misled_by_a_gap,
     may_eat_replies,
     odds_of_loss,
     probes_through,
+    spans_start_of_gaps,
 )
 from hopsight.localizer.search.suspect import Stage, is_promising
 from hopsight.localizer.search.trial import Aim, Trial
@@ -109,7 +108,7 @@ class Trials(dict[int, Trial]):
         self.referred: dict[int, Aim] = {}  # other cells' switches that are to name a link
 
     def advance(self, now: float, is_review: bool) -> None:
-        """Once a pass has run out of work, the next begins with those that have the best claim."""
+        """Weighs and ends the trials that are due, and opens new ones. If work is short, the best claims lead."""
         self._behind_at = now if BEHIND_S < now - self._passed_at < math.inf else self._behind_at
         self._work_left, self._passed_at = min(self._work_left + WORK_SHARE * (now - self._passed_at), PASS_WORK), now
         if self.sighted.review(now):
@@ -131,7 +130,7 @@ class Trials(dict[int, Trial]):
                 continue
             if trial.first_row < self._evidence.log.first:
                 self.count_afresh(trial, now)
-            news, is_due = self._evidence.news[trial.node], is_review or trial.stage in (Stage.suspect, Stage.proved)
+            news, is_due = self._evidence.news[trial.node], is_review or trial.stage.is_urgent
             if news > trial.weighed and now - trial.weighed_at < crowding * rest_s(trial, news, is_short_of_cpu):
                 continue  # nor is it cleared, by probes whose losses have not been weighed
             if is_due and is_due_weighing(trial, news, crowding, now):
@@ -161,7 +160,7 @@ class Trials(dict[int, Trial]):
                 trial.note_sighting(aim, now)
 
     def _forget_blocked_links(self) -> None:
-        """A leaf that is switched off takes loopbacks at a hundred neighbours, in the second before it is known."""
+        """Has the screen forget the loopbacks that newly blocked links took, in the second before they were known."""
         graph, evidence = self._site.graph, self._evidence
         ports = {*evidence.links.having(State.blocked, State.shut).tolist()}
         ports.update(*(ports_of(graph, node) for node in evidence.unreachable))
@@ -174,7 +173,7 @@ class Trials(dict[int, Trial]):
         return now - self._behind_at < ACTIVE_S
 
     def is_starved(self, now: float) -> bool:
-        """Then each marked probe takes the place of many of the baseline's, by which new faults are noticed."""
+        """Whether the baseline is being shed. Each marked probe then takes the place of many that notice new faults."""
         return self._evidence.baselines.is_shed(now)
 
     def leisure_rate(self, now: float) -> float:
@@ -186,7 +185,6 @@ class Trials(dict[int, Trial]):
         evidence, node = self._evidence, trial.node
         self.following.close_count(trial, now)
         trial.began_at, trial.first_row, trial.weighed, trial.lead = now, evidence.log.end, 0, None
-        trial.was_dark = False
         self[node], evidence.places.is_tried[node], evidence.news[node] = trial, True, 0
         evidence.places.forget(node)
         evidence.history.counted_since[node] = now
@@ -205,7 +203,7 @@ class Trials(dict[int, Trial]):
         return node
 
     def note_foreign(self, node: int, fault: np.void | None, now: float) -> None:
-        """Another cell has proved that fault in one of its switches, or no longer sees it."""
+        """Takes in a fault that another cell has proved in one of its switches, or no longer sees."""
         before = self._evidence.known.faults["rate"][node]
         if fault is not None and fault["rate"] > WIDE_MARGIN * (SOUGHT[LOUDER] + before):
             self.drop_bystanders(node)
@@ -216,14 +214,14 @@ class Trials(dict[int, Trial]):
         self.changes += fault is not None
 
     def take_referral(self, node: int, aim: Aim, now: float) -> None:
-        """From the cell at the other end of that link."""
+        """Tries a link at the request of the cell at its other end."""
         if not self._evidence.known.faults["rate"][node]:
             self._suspect(node, aim, now)
 
     # Opening
 
     def _own_suspects(self, tier: int, since: float) -> Iterator[tuple[int, int, int]]:
-        """Another cell's switch is tried there. Here what it seems to lose is taken for noise on its paths."""
+        """The screen's suspects in this cell. What another cell's switch seems to lose is taken for noise here."""
         for node, way, cell in self._screen.suspects(tier, since):
             if self.may_try[node]:
                 yield node, way, cell
@@ -255,7 +253,7 @@ class Trials(dict[int, Trial]):
                 room -= 1
 
     def _open_louder(self, now: float) -> None:
-        """Strong suspects and weak ones each have places of their own. One that has lost marked probes takes none."""
+        """Opens trials while there are places: some for strong suspects, some for weak. Promising ones need none."""
         marked, is_starved = self._site.rates.marked, self.is_starved(now)
         unsure = [trial for trial in self.values() if trial.stage is Stage.suspect and not trial.is_promising]
         strong = Counter(self._layer_of[trial.node] for trial in unsure if trial.is_strong)
@@ -284,7 +282,7 @@ class Trials(dict[int, Trial]):
             self.referred |= {node: aim} if aim.port != NONE else {}
             return False
         trial = self.get(node) or Trial(node, Stage.suspect, aim, now)
-        if node in self and trial.stage in (Stage.suspect, Stage.proved):
+        if node in self and trial.stage.is_urgent:
             return False
         is_long = node not in self or now - trial.began_at > 1 or trial.fault is not None
         trial.move(Stage.suspect if trial.fault is None else Stage.proved, now)
@@ -361,8 +359,8 @@ class Trials(dict[int, Trial]):
         self.following.take_verdict(trial, weighing, verdict, rows, work, now)
 
     def _shows_policer(self, weighing: Weighing) -> bool:
-        """One takes loopbacks whichever port they are to leave by. Beside other limits, one that is supposed for a
-        bad link would leave too few probes to prove that link."""
+        """Whether a policer of IP-in-IP explains the losses best. One takes loopbacks whichever port they are to leave
+        by. Beside other limits, one that is supposed for a bad link would leave too few probes to prove that link."""
         fault = weighing.fault
         is_one_link = fault["slot"] == BY_PORT + LEAVING and fault["precise"] > PRECISE_ODDS
         is_likeliest = weighing.is_policer and weighing.margin < 0 and fault["events"] > ENOUGH / 2
@@ -370,9 +368,9 @@ class Trials(dict[int, Trial]):
         return bool(is_likeliest and not (is_one_link and self._evidence.policers.are_any_known))
 
     def aim_for(self, weighing: Weighing) -> Aim:
-        """A trial keeps to large probes while it loses far more of those. Bit errors take a few small ones too, and
-        a trial that turned to those would be cleared."""
-        hops = weighing.rows["path"][np.arange(len(weighing.rows)), weighing.hops]
+        """The aim for a trial with that lead. It keeps to large probes while it loses far more of those, since bit
+        errors take a few small ones too, and a trial that turned to those would be cleared."""
+        hops = weighing.own_hops
         counts = self._evidence.places.own(int(weighing.fault["node"]))[WAY : WAY + WAYS, :, PROBES]
         on_ways = counts[np.unique(hops["way"][weighing.shares > 0.5])]
         small, large = on_ways[:, ::2].sum(), on_ways[:, LARGE::2].sum()
@@ -409,7 +407,7 @@ class Trials(dict[int, Trial]):
     # Ending
 
     def lift_doubts(self, node: int, now: float) -> None:
-        """Its fault may explain what its neighbours seemed to lose. If not, they are doubted again at once."""
+        """Has the neighbours of a newly proved fault weighed again, since it may explain what they seemed to lose."""
         for peer in self._site.graph.peer[all_ports_of(self._site.graph, node)].tolist():
             if peer < self._site.nodes:
                 self.doubted_at[peer] = min(self.doubted_at[peer], now - ACTIVE_S + RECENT_S)
@@ -419,7 +417,7 @@ class Trials(dict[int, Trial]):
                     followed.spell.resume(now)
 
     def reopen_links_beside(self, node: int, now: float) -> None:
-        """Its fault may have hidden half of a neighbour's, which was then put on that one's other link."""
+        """Tries again each neighbour whose fault may have been put on one link, since this new fault hid the other."""
         graph = self._site.graph
         for peer in graph.peer[ports_of(graph, node)].tolist():
             if not (trial := self.get(peer)) or trial.fault is None or not trial.is_active(now):
@@ -428,8 +426,8 @@ class Trials(dict[int, Trial]):
                 trial.move(Stage.proved, now)
 
     def withdraw_suspects_beside(self, node: int) -> None:
-        """Until its fault was proved, its losses counted against its pod's leaves, and the ToRs on its loopbacks.
-        Their trials would take the scarce probes of new faults. One that is faulty too is soon suspected again."""
+        """Has the screen forget what a newly proved fault made its pod seem to lose. Those trials would take the probes
+        that new faults need. One that is faulty too is soon suspected again."""
         area = np.flatnonzero(np.equal(self.area_of[: len(self._site.fabric)], self.area_of[node]))
         losing = [other for other, trial in self.items() if trial.is_promising or trial.fault is not None]
         self._screen.forget_loopbacks(np.setdiff1d(area, losing))
@@ -441,7 +439,7 @@ class Trials(dict[int, Trial]):
                 self.end(other)
 
     def _clear(self, trial: Trial, now: float) -> None:
-        """A sequential test of the sought loss against background."""
+        """Ends a trial without a proof, or has it count again. It is a sequential test of the sought loss."""
         node, tier, seconds = trial.node, QUIETER if trial.stage is Stage.quiet else LOUDER, now - trial.began_at
         if trial.stage is Stage.suspect and not trial.is_promising:
             self._follow_screen(trial, now)
@@ -450,8 +448,7 @@ class Trials(dict[int, Trial]):
         if self._is_withdrawn(trial):
             self.end(node)
             return
-        is_misled = is_misled_by_a_gap(self._evidence, trial, now)
-        if is_misled or has_overrun_mirror(self._evidence, trial, now) or has_counted_a_gap(self._evidence, trial):
+        if spans_start_of_gaps(self._evidence, trial, now) or has_overrun_mirror(self._evidence, trial, now):
             lead = trial.lead
             self.count_afresh(trial, now)
             trial.lead = lead
@@ -511,25 +508,25 @@ class Trials(dict[int, Trial]):
             trial.lead = lead if not is_stale else None
 
     def _lacks_only_time(self, trial: Trial, now: float) -> bool:
-        """Its many losses have not yet lasted as long as a proof asks. The latest are weighed late, and outages leave
-        gaps, so a count that begins again every two seconds may never get that far."""
+        """Whether its many losses have only not yet lasted as long as a proof asks. The latest are weighed late, and
+        outages leave gaps, so a count that begins again every two seconds may never get that far."""
         return trial.wait is Wait.losses and not trial.is_congested and now - trial.began_at < ACTIVE_S
 
     def _loses_unmarked_bursts(self, trial: Trial, now: float) -> bool:
-        """As outages take them. A late prober's marked probes can miss all of those for a second or two."""
+        """Whether the baseline is meeting outages there, which a late prober's marked probes can miss for seconds."""
         found = self._screen.tables.suspicions[trial.node, LOUDER]
         is_recent = now - found["at"] < SILENT_S and now - trial.staged_at < ACTIVE_S
         return bool(trial.is_strong and not trial.is_congested and is_recent and found["excess"] > BURST_EXCESS)
 
     def _was_doubted_for_known_fault(self, trial: Trial) -> bool:
-        """In its present count, by losses that a faulty neighbour could have had. By chance those are now and then
-        more than that neighbour's rate would give."""
+        """Whether it was doubted, in its present count, for losses that a faulty neighbour could have had. By chance
+        those are now and then more than that neighbour's rate would give."""
         is_known = trial.rival != NONE and self._evidence.known.faults["rate"][trial.rival] > 0
         return bool(is_known and self.doubted_at[trial.node] >= trial.began_at)
 
     def _follow_screen(self, trial: Trial, now: float) -> None:
-        """Behind a policer a trial takes seconds. In those the baseline may clear it, or show a loss that it is not
-        aimed at, and which the screen would take for noise once the trial had ended."""
+        """Keeps an idle trial's strength and aim as the screen has them. While it lasts the baseline may clear it, or
+        show a loss that it is not aimed at, and which the screen would take for noise once it had ended."""
         likeliest = self._screen.likeliest(trial.node)
         trial.is_screened = likeliest is not None
         trial.was_screened |= trial.is_screened
@@ -539,8 +536,8 @@ class Trials(dict[int, Trial]):
             trial.aim = Aim(*likeliest)
 
     def _is_withdrawn(self, trial: Trial) -> bool:
-        """A link that is shut makes suspects of a dozen switches, until it is known. Where probes are scarce they
-        would keep others waiting for seconds. None is cleared by this, so the screen may suspect it again at once."""
+        """Whether the screen no longer suspects an idle trial's switch, as when a shut link has become known. It is not
+        cleared by this, so the screen may suspect it again at once."""
         is_idle = trial.stage is Stage.suspect and not trial.is_promising and not trial.is_screened
         is_idle &= trial.aim.port == NONE and not trial.is_sighted and not self._evidence.is_missed[trial.node]
         has_lost = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] == RANDOM
@@ -549,8 +546,7 @@ class Trials(dict[int, Trial]):
         return is_idle and trial.was_screened and self._screen.has_withdrawn(trial.node)
 
     def _is_everyday_congestion(self, trial: Trial) -> bool:
-        """A large fleet has a hundred racks whose full queues are due no alert, and they could take all its marked
-        probes."""
+        """Whether it has had its budget of probes, and shown only a full queue that is due no alert."""
         if not (trial.is_congested and trial.lead is not None):
             return False
         enough = self.budget.everyday_probes * (SEARCH_STEP if trial.is_strong else 1)

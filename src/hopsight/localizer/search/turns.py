@@ -19,7 +19,7 @@ def rest_s(trial: Trial, news: float, is_short_of_cpu: bool) -> float:
         return ACTIVE_S / 2
     if trial.may_page and trial.is_promising:
         seconds = PAGE_REST_S
-    elif trial.stage in (Stage.suspect, Stage.proved) and not trial.is_everyday:
+    elif trial.stage.is_urgent and not trial.is_everyday:
         is_bystander = trial.weighed > LEAST_EVENTS and not trial.is_promising  # its losses were all given to others
         seconds = RECENT_S if is_bystander else URGENT_REST_S
     else:
@@ -34,9 +34,7 @@ def is_due_weighing(trial: Trial, news: float, crowding: float, now: float) -> b
         return True
     idle_s = IDLE_REST_S * (trial.wait in (Wait.losses, Wait.severity)) if trial.is_promising else 1
     idle_s = ACTIVE_S if trial.is_everyday else idle_s
-    return bool(
-        news and trial.stage in (Stage.suspect, Stage.proved) and waited_s > max(crowding * idle_s, RECENT_S / 2)
-    )
+    return bool(news and trial.stage.is_urgent and waited_s > max(crowding * idle_s, RECENT_S / 2))
 
 
 def _has_paged(trial: Trial) -> bool:

@@ -59,7 +59,7 @@ def _best_stretch(lost, probed):
 
 @kernel
 def list_causes(first_place, visits, starts, row_of, span_of, classes, column, crossed, unit, sampled):
-    """Those that could have lost several, after a cause 0 that is none; and their fields of a `Mixture`."""
+    """The causes that could have lost several shadows, after a cause 0 that is none; and their `Mixture` fields."""
     spans, causes = len(crossed), np.zeros(1 + 4 * (1 + crossed.shape[2]) * np.count_nonzero(np.diff(starts)), CAUSE)
     ends, costs, count, filled = np.zeros(len(causes) + 1, np.int64), np.full(len(causes), BARRED), 1, 0
     rows, chances = np.empty(8 * len(visits), np.int64), np.empty(8 * len(visits))

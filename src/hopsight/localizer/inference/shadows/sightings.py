@@ -84,7 +84,7 @@ class Explanation:
             pass
 
     def _try_without_one(self) -> bool:
-        """False if every node has been tried. Doing without one may show the way to a better explanation."""
+        """Tries doing without one more node, which may give a better explanation. False once all are tried."""
         places, which = self._window.places, self._causes["place"]
         nodes = (node for place in which[self._counts > 0].tolist() for node in nodes_at(places, place))
         if (node := next((node for node in nodes if node not in self.margins), NONE)) == NONE:
@@ -97,7 +97,7 @@ class Explanation:
         return True
 
     def sighting_of(self, node: int, quiet: float) -> Sighting | None:
-        """None if the work runs out, since a better explanation may then have been missed."""
+        """The node's sighting, if it has one. None if the work runs out, since a better explanation may be missed."""
         window, mixture, counts = self._window, self._mixture, self._counts
         is_inside, is_link = are_at(window.places, node, self._causes["place"])
         used = np.flatnonzero((is_inside | is_link) * counts)
@@ -142,7 +142,7 @@ class Explanation:
         return divmod(int(rates.argmax()), rates.shape[1])
 
     def _odds_against_gear(self, cause: np.void, shares: np.ndarray) -> tuple[float, float]:
-        """Against a full queue, and a policer. Every run that crossed the place and looks like theirs is for them."""
+        """The odds against a full queue, and against a policer. Every run there that looks like theirs is for them."""
         losses, stray = self._window.losses, math.log(STRAY_SHAPE)
         weights = self._window.weights_at(*cause.item()[:5]).clip(max=1)
         lone, several, ends = (float(weights @ (losses["fate"] == fate)) for fate in (LONE, SEVERAL, END))
@@ -184,7 +184,7 @@ def _rates_by(mixture, causes, counts):
 
 @kernel
 def _gains(mixture, causes, counts, rates):
-    """Of each by itself, with that count."""
+    """What each of those causes would add to the log likelihood by itself, with that count."""
     gains = -counts
     for number, cause in enumerate(causes):
         for at in range(mixture.starts[cause], mixture.starts[cause + 1]):

@@ -13,19 +13,16 @@ import numpy as np
 from hopsight.base.jit import kernel
 from hopsight.cluster.messages import SORTS
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import ANY
+from hopsight.localizer.evidence.known import ANY, changed, on_port, on_side
 from hopsight.localizer.evidence.losses import place_at, take
 from hopsight.localizer.evidence.members import has_bundle
 from hopsight.localizer.evidence.places import (
     BY_ALL,
     BY_CHIP,
-    BY_PORT,
-    BY_SIDE,
     ENTERING,
     LEAVING,
     OWN,
     RUNS,
-    SIDE,
     SLOTS,
     Places,
 )
@@ -43,8 +40,8 @@ from hopsight.topology.graph import NONE, side_of
 def weigh_as_sighted(
     evidence: Evidence, node: int, sighting: Sighting, weighing: Weighing | None, rows: np.ndarray, work: np.ndarray
 ) -> Weighing | None:
-    """None unless some marked losses are like the shadows'. `weighing` is of the fault that fits all the rows best.
-    That may be what its hosts or a prober lose, so the best fit to the like ones alone is tried too."""
+    """Weighs the switch with its sighting, if some marked losses are like the shadows'. `weighing` fits all the rows
+    best, which may be what its hosts or a prober lose. So the best fit to the like ones alone is tried too."""
     if sighting.critical_odds <= 0:  # several neighbours that each lose too little to be sighted could give that one
         return None
     if sighting.rate > LOUD:  # it needs no help, and its first few marked losses may give far too low a rate
@@ -99,7 +96,7 @@ def _weigh(
 def _as_sighted(places: Places, sighting: Sighting, supposed: np.void) -> np.void | None:
     """The supposed fault, if it is about as wide as the sighting. A few marked losses may lie on one link by chance,
     and cannot show that the others are spared. So it is widened or narrowed, if the shadows are sure of that."""
-    graph, fault, sighted = places.graph, np.array([supposed])[0], sighting.causes[0]["place"]
+    graph, fault, sighted = places.graph, changed(supposed), sighting.causes[0]["place"]
     first, port = places.first[fault["node"]], int(fault["port"])
     if sighting.is_narrow:  # the shadows have shown by those odds that it is not the whole switch
         fault["precise"] = max(RIVAL_ODDS, fault["precise"] if port != NONE else 0.0)
@@ -107,7 +104,7 @@ def _as_sighted(places: Places, sighting: Sighting, supposed: np.void) -> np.voi
         [leaving] = np.flatnonzero(places.of_port[:, 0] + LEAVING == sighted).tolist()
         is_own = graph.owner[leaving] == fault["node"]
         port, stage = (leaving, LEAVING) if is_own else (graph.far_port[leaving], ENTERING)
-        fault["place"], fault["slot"], fault["port"] = places.of_port[port, 0] + stage, BY_PORT + stage, port
+        fault = on_port(places, fault, port, stage)
         return fault if is_on_link.py_func(graph, fault) else None
     if not first <= sighted < first + OWN:
         ends = [end for end in (port, graph.far_port[port]) if NONE not in (port, end)]
@@ -116,10 +113,11 @@ def _as_sighted(places: Places, sighting: Sighting, supposed: np.void) -> np.voi
         return fault if is_same or (is_chip and port == NONE) else None
     if fault["slot"] < BY_CHIP:
         return fault
-    stage = fault["slot"] & 1
-    fault["place"] = first if port == NONE else first + SIDE + 2 * stage + side_of(graph, port)
-    fault["slot"], fault["port"], fault["precise"] = BY_ALL if port == NONE else BY_SIDE + stage, NONE, 0.0
-    return fault if sighting.is_wide else None
+    if not sighting.is_wide:
+        return None
+    if port == NONE:
+        return changed(fault, place=first, slot=BY_ALL, precise=0.0)
+    return on_side(places, fault, side_of(graph, port), fault["slot"] & 1, precise=0.0)
 
 
 def _are_alike(places: Places, sighting: Sighting, weighing: Weighing) -> bool:

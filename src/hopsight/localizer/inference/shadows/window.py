@@ -51,7 +51,7 @@ class Window:
         return float(gains @ (self.losses["fate"] <= WHOLE) - SOUGHT[0] * probed)
 
     def odds_by_way(self, since: float) -> np.ndarray:
-        """About the same odds, for every node, way and class."""
+        """A quick estimate of `odds_of_loss` for every node, way and class."""
         ways, first = self.column[self._ways], self._first_span(since)
         visits, losses, (_, places, classes, *_) = self.visits, self.visits["loss"], self.crossed.shape
         gains = np.log1p(SOUGHT[0] * visits["weight"] / self.others[losses])
@@ -63,5 +63,5 @@ class Window:
         return np.asarray(gains.reshape(places, classes)[ways] - SOUGHT[0] * probed)
 
     def _first_span(self, since: float) -> int:
-        """The first that lies mostly after that time."""
+        """The number of the first span that lies mostly after that time."""
         return int(np.searchsorted(self._numbers, since / RECENT_S - 0.5))
