@@ -123,11 +123,10 @@ class Unlocated:
         """Switches that share their traffic and stopped at once. Routed probes die, but too few for all to be dead. So
         each seems switched off, and none can be named."""
         evidence, graph, dead = self._evidence, self._site.graph, self._evidence.links.having(State.dead)
-        ends = graph.peer[dead]
-        dead = dead[(evidence.avoided_at[ends] > now - SILENT_S) & (evidence.mirrors.passed_at[ends] < now - SILENT_S)]
-        found = [
-            [*pair] for pair in evidence.twins.losing() if evidence.mirrors.passed_at[[*pair]].max() < now - SILENT_S
-        ]
+        # Sprayed runs are not counted as they pass, so only its copies may show that a switch is alive.
+        is_silent = (evidence.mirrors.passed_at < now - SILENT_S) & (evidence.mirrors.copied_at < now - SILENT_S / 2)
+        dead = dead[((evidence.avoided_at > now - SILENT_S) & is_silent)[graph.peer[dead]]]
+        found = [[*pair] for pair in evidence.twins.losing() if is_silent[[*pair]].all()]
         for node in np.unique(graph.owner[dead]).tolist():
             twins = np.unique(graph.peer[dead[graph.owner[dead] == node]]).tolist()
             near = [node, *self._neighbours(node)]
