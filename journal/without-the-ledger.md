@@ -46,11 +46,14 @@ Each node then appends the events by the ledger's own compare-and-set, and passe
 | an all-clear during the outage | it cannot be taken back. The page says "over since" instead |
 | views through the api nodes, so that switches read `healthy` | it needs a second fence for owners. Silence during an outage should not reassure |
 
+**A wrong guess:** that the page's labels follow from the event alone. After a restore every later alert gets the label `after_lost_writes`, so two of three seeded runs paged twice.
+Such a firing now has a `note`, and counts only the losses from before it was decided. One seed then still paged twice: an api node that had restarted in the outage posted from its disk, without knowing of the earlier restore. Such a node now posts nothing.
+
 ## What is left
 
 - The simulator has no api nodes, so its campaigns still stop probing without a quorum. The seeded outages run on real processes, in `tests/api/test_without_the_ledger.py`.
 - Probing stops for 2 to 5 s as the outage begins, and for good after about 15 minutes, when the four reserved epochs are used up. A prober that has run for under a minute has fewer.
 - A node that restarts during the outage waits for the ledger. If it is a prober, its racks may go unwatched; if it is an api node, all probing stops.
 - If the ledger had taken an event of a switch in its last half second that no api node had read, that switch's unconfirmed events may be passed over. A fault that lasts is alerted again.
-- After a restore the events get lower numbers, or the label `after_lost_writes`. Alertmanager then gets a new page, as for any alert that a restore has touched.
+- If a restore loses earlier events of the same switch, the unconfirmed ones get lower numbers, and Alertmanager a new page.
 - It has not been run on a large fleet. There the analyzers keep 20,000 seals each, and the older ones become unknown.

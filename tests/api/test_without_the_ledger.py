@@ -51,6 +51,10 @@ class Site:
         alerts = (alert for body in bodies for alert in body["alerts"] if alert["status"] == "firing")
         return [alert["annotations"]["summary"] for alert in alerts if alert["labels"].get("switch") == switch]
 
+    def paged_labels(self) -> str:
+        bodies = (json.loads(request.body) for request in self.pager.requests if request.path == "/network")
+        return "\n".join(str([(alert["status"], alert["labels"]) for alert in body["alerts"]]) for body in bodies)
+
     def alerts(self) -> dict[str, list[str]]:
         """Each switch's events, less its updates."""
         found: dict[str, list[str]] = {}
@@ -188,4 +192,4 @@ def test_outages_beside_restarts_pauses_and_restores(watching, tmp_path, seed):
             time.sleep(16)  # for a prober that was restarted to reserve an epoch, and for any page to be repeated
         site.recorded_outcomes()
         assert site.alerts() == {switch: ["firing"] for switch in lossy}
-        assert [site.pager.pages(switch) for switch in lossy] == [["firing"]] * 2
+        assert [site.pager.pages(switch) for switch in lossy] == [["firing"]] * 2, site.paged_labels()

@@ -20,6 +20,7 @@ from hopsight.base.controls import Controls
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import MAX_BATCH, AlertEvent, Fenced, Intent, Maintenance, batch_id, epoch_of
 from hopsight.ledger import epochs, lent
+from hopsight.ledger.alerts.state import WITHOUT_LEDGER
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.lent import MayBorrow
 from hopsight.security import tls
@@ -134,6 +135,7 @@ class LedgerOrStandIn:
             if (won := self._ledger.append_alert(event, *conditions)) is True and self._confirmed is not None:
                 self._confirmed = self._confirmed | {event.switch: event}
             return won
+        event = event.model_copy(update={"note": WITHOUT_LEDGER}) if event.state == "firing" else event
         first, *others = self._config.api_urls
         self._learn((answer := self._ask(first, event=event)).latest)
         for url in others if answer.is_kept else ():

@@ -189,7 +189,7 @@ class AlertmanagerNotifier(Notifier):
 
     def _unconfirmed(self, held: list[Posted], peer_now: float) -> list[Posted]:
         """The pages that the ledger does not have yet, under the labels that they will have. Their ends wait for it."""
-        if not (self._stand_in and (events := self._stand_in.events)):
+        if not (self._stand_in and self._stand_in.knows_the_past and (events := self._stand_in.events)):
             return []
         pages, posts = Pages(self._settings, alerts := self._stand_in.alerts(), held), []
         works = self._repairs.works if self._repairs else []  # a localizer that was cut off may not know of them

@@ -51,6 +51,11 @@ class StandIn:
         return self._log.events
 
     @property
+    def knows_the_past(self) -> bool:
+        """False at a node that has not read the ledger since it started. Its pages would lack labels."""
+        return self._tracker.has_ledger or self._tracker.last_before_outage is not None
+
+    @property
     def is_lending(self) -> bool:
         return time.monotonic() < self._lent_at + LENDING_S
 

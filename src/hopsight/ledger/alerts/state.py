@@ -3,6 +3,7 @@
 An alert is its events, from a `firing` on. `updated` events change what it claims, and nothing else makes it new.
 """
 
+import math
 from dataclasses import dataclass, field, replace
 from itertools import pairwise
 from typing import Literal
@@ -12,6 +13,7 @@ from hopsight.ledger.lineage import Lineage
 
 EARLIER_ALERTS = 10  # for each switch; older ones are only in the feed
 CLAIMS = ("firing", "updated")
+WITHOUT_LEDGER = "decided while the ledger was away"  # the `note` of such a firing
 MILDEST_FIRST: tuple[Kind, ...] = ("congestion", "loss", "blackhole", "corruption", "down")
 
 
@@ -158,9 +160,12 @@ class AlertState:
         return replace(self, last=last, earlier=earlier, forgotten_to=self.cursor)
 
     def loss_before(self, switch: str) -> int:
-        """The last generation that began with lost writes before its alert fired, or 0."""
+        """The last generation that began with lost writes before its alert fired, or 0. One that was paged during an
+        outage comes in the feed after the restore that ended it, and must keep the labels of that page."""
+        fired = self.last[switch].fired if switch in self.last else None
+        until_ms = 1000 * fired.at if fired and fired.note == WITHOUT_LEDGER else math.inf
         before = (each for each in self.lineage.generations if each.restored_alerts < self.fired.get(switch, 0))
-        return max((generation.id for generation in before if generation.lost), default=0)
+        return max((generation.id for generation in before if generation.lost and generation.id < until_ms), default=0)
 
     def restored(self) -> set[str]:
         """The open alerts that have claimed nothing since writes were lost. Their resolution may have been one."""
