@@ -1,6 +1,8 @@
 """A node's calls on a slow ledger."""
 
 import os
+import subprocess
+import sys
 import threading
 import time
 from types import SimpleNamespace
@@ -37,3 +39,16 @@ def test_a_reading_that_is_asked_for_after_an_alert_begins_after_it():
         append_alert=lambda _: time.sleep(0.2) or written.append(1), latest_alerts=lambda _: len(written)
     )
     assert answers_to(ledger, "append_alert", "latest_alerts") == [None, 1]
+
+
+AT_THE_EXIT = """
+import atexit, os, time, types
+from hopsight.cluster.liveness import LedgerContact
+from hopsight.cluster.node import ThreadLedgerClient
+client = ThreadLedgerClient(types.SimpleNamespace(seal=int), os.eventfd(0), LedgerContact())
+atexit.register(lambda: (client.ask("seal", then=print), time.sleep(0.5)))
+"""
+
+
+def test_a_call_that_is_still_waiting_as_the_node_exits_raises_nothing():
+    assert subprocess.run([sys.executable, "-c", AT_THE_EXIT], capture_output=True, text=True).stderr == ""

@@ -10,7 +10,6 @@ import threading
 import time
 from collections import Counter, deque
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import structlog
@@ -66,9 +65,10 @@ class ThreadLedgerClient:
         self._ledger, self._wake, self._contact, self._confirm = ledger, wake, contact, confirm
         self._calls: queue.SimpleQueue = queue.SimpleQueue()
         self._answers: deque[list[object]] = deque()  # for each call that has begun; empty until it has ended
-        self._pool = ThreadPoolExecutor(MOST_OVERLAPPING, "ledger-call")
+        self._overlapping: queue.SimpleQueue = queue.SimpleQueue()
         self._waiting: deque[Callable[[Any], None]] = deque()  # for each call not yet delivered, who wants its answer
-        threading.Thread(target=self._work, daemon=True).start()
+        for work in (self._work, *[self._work_alongside] * MOST_OVERLAPPING):  # an executor refuses calls at an exit
+            threading.Thread(target=work, daemon=True).start()
 
     def ask(self, method: str, *args: object, then: Callable[[Any], None], by: float = math.inf) -> None:
         """`then` is called on the node's own thread, with the result or with the LedgerUnavailable."""
@@ -80,9 +80,13 @@ class ThreadLedgerClient:
             method, args, by = self._calls.get()
             self._answers.append(answer := list[object]())
             if method in OVERLAPPING:
-                self._pool.submit(self._call, method, args, by, answer)
+                self._overlapping.put((method, args, by, answer))
             else:
                 self._call(method, args, by, answer)
+
+    def _work_alongside(self) -> None:
+        while True:
+            self._call(*self._overlapping.get())
 
     def _call(self, method: str, args: tuple, by: float, answer: list[object]) -> None:
         try:
