@@ -18,6 +18,7 @@ class History:
         """`tallies` are the mirrors', whose CUTS are never cleared."""
         self._places, self._tallies = places, tallies
         self.counted_since = np.full(len(places.is_tried), -np.inf)  # when each node's present count began
+        self.tried_since = self.counted_since.copy()  # and its present trial
         self._reviews = deque[tuple[float, np.ndarray, np.ndarray, np.ndarray]](maxlen=REVIEWS_KEPT)
 
     def note(self, now: float) -> None:

@@ -66,7 +66,9 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
     since = min(now - SPAN_S, max(evidence.history.counted_since[node], now - QUIET_S))
     since = max(since, passages.whole_since, evidence.log.since(0)["at"][0] if evidence.log.first else since)
     moment_s, crossed = max((now - since) / MOMENTS, MOMENT_S), passages.of(node, since)
-    since = crossed["sent_by"].min(initial=now)  # its trial may have begun since
+    # Probes are counted only while the switch is tried, and losses always are.
+    crossed = take(crossed, crossed["at"] >= (tried_since := evidence.history.tried_since[node]))
+    since = crossed["sent_by"].min(initial=now)
     moments = int((now - since) / moment_s) + 1
     counts = np.zeros((COUNTS, moments, LEFT_OUT + 1, WAYS, evidence.site.classes, 2, 2))
     stage, place_of, own_ports, has_other_ports = _places_of_ports(evidence, fault, crossed)
@@ -94,6 +96,7 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
             _add(counts[count], (at[MOMENT], 0 * at[PLACE] + HERE, *at[WAY:]), share * seen[name])
 
     rows, numbers = _lost_at_switch(evidence, fault, since, loudest)
+    rows, numbers = take(rows, rows["at"] >= tried_since), numbers[rows["at"] >= tried_since]
     hops, losses = rows["path"][np.arange(len(rows)), numbers], rows["loss"]
     is_sure = (hops["weights"][:, HOST] < 0.5) & (losses["flags"] & SLOW_HOST == 0)
     is_sure |= WIDE_MARGIN * hops["weights"][:, HOST] < fault["rate"]  # then even hosts that drop all give fewer

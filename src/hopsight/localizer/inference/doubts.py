@@ -13,6 +13,7 @@ import numpy as np
 from hopsight.base.records import Wait
 from hopsight.cluster.messages import BY_NEW_SWITCH
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.losses import last_hops
 from hopsight.localizer.evidence.other_ways import may_be_eaten_by_partner
 from hopsight.localizer.inference import link_faults, look_alikes, policed, stopped
 from hopsight.localizer.inference.listing import surest
@@ -103,9 +104,16 @@ def _with_known_path(evidence: Evidence, weighing: Weighing, now: float) -> np.n
 def _with_rivals_spared(evidence: Evidence, weighing: Weighing, placed: np.ndarray, now: float) -> np.ndarray:
     """Which of the `placed` losses are from a moment in which nothing nearby was off, dead, cut off or far lossier."""
     is_so = placed & ~stopped.died_while_off(evidence, weighing) & ~may_be_of_heavy_fault(evidence, weighing)
-    is_so &= ~stopped.were_bound_for_the_dead(evidence, weighing)
+    is_so &= ~stopped.were_bound_for_the_dead(evidence, weighing) & ~_may_have_been_refused(evidence, weighing)
     is_so &= ~stopped.were_lost_with_their_pod(evidence, weighing) & ~are_lost_at_every_top(evidence, weighing, now)
     return np.asarray(is_so & is_apart(evidence, weighing, is_so, for_neighbours(evidence, weighing, now), now))
+
+
+def _may_have_been_refused(evidence: Evidence, weighing: Weighing) -> np.ndarray:
+    """Which losses are of loopbacks that were last copied by another switch, one that lets no loopback through."""
+    last = last_hops(weighing.rows)["node"]
+    is_at_other = (last != weighing.fault["node"]) & np.isin(last, evidence.refusing)
+    return np.asarray(is_at_other & policed.fits_a_policer(weighing.rows["loss"]))
 
 
 def may_be_background(case: Case) -> bool:

@@ -49,7 +49,7 @@ def weigh_as_link(known: Known, wide: Weighing, rows: np.ndarray, work: np.ndarr
     is_many = events @ (ports == port) >= 2 * LEAST_EVENTS
     if len(ports_of(graph, graph.peer[port])) == 1:  # a prober's only link is not told from its NIC
         return None
-    if not (is_sole or (is_many and (len(in_view) == 1 or _is_far_worst(wide, link, ports, events)))):
+    if not (is_sole or (is_many and (len(in_view) == 1 or _is_far_worst(known, wide, link, events)))):
         return None
     # No copy shows which uplink a reply was to take that was lost with its whole run, so those say nothing either way.
     if (
@@ -82,8 +82,13 @@ def _are_hidden(known: Known, wide: Weighing, ports: np.ndarray, rows: np.ndarra
     return np.asarray(is_hidden | is_idle | (known.beside[peers, UPPER] > LARGE_SHARE))
 
 
-def _is_far_worst(wide: Weighing, link: np.void, ports: np.ndarray, events: np.ndarray) -> bool:
-    """Whether the link has most of the losses, and at a far higher rate than the rest of the wide fault."""
+def _is_far_worst(known: Known, wide: Weighing, link: np.void, events: np.ndarray) -> bool:
+    """Whether the link has most of the losses, and at a far higher rate than the rest of the wide fault. Where no
+    loopback tests it, only a count may have put them there, and it must be as far above the whole."""
+    ports, ends = wide.own_hops["ports"][:, link_stage(link)], [link["node"], known.places.graph.peer[link["port"]]]
+    is_above_whole = link["rate"] > WIDE_MARGIN * wide.fault["rate"] and wide.fault["events"] > LEAST_EVENTS
+    if not (is_above_whole or known.can_loop[ends].all()):
+        return False
     is_there, losses = ports == link["port"], wide.rows["loss"]
     lost = losses["probes" if link["pattern"] == RANDOM else "runs"]
     probed_elsewhere = wide.fault["probed"] - link["probed"]

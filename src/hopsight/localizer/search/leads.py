@@ -5,10 +5,10 @@ import math
 import numpy as np
 
 from hopsight.base.records import Wait
-from hopsight.cluster.messages import HELD, LARGE, PINNED, SLOW_HOST, TAIL, WHOLE_RUN
+from hopsight.cluster.messages import HELD, LARGE, PINNED, SCATTERED, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, changed
-from hopsight.localizer.evidence.losses import EATEN, HOST, hops_at, last_hops, take
+from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, hops_at, last_hops, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, ENTERING, LEAVING
 from hopsight.localizer.inference.beside import is_placed_at, keeps_to_one_neighbour
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, weigh_elsewhere
@@ -26,6 +26,7 @@ from hopsight.localizer.search.suspect import is_promising
 from hopsight.localizer.search.trial import Aim, Trial
 from hopsight.localizer.tuning import (
     CLEAR_ODDS,
+    ENOUGH,
     GROSS_LOSS,
     KNOWN_MARGIN,
     LARGE_SHARE,
@@ -100,6 +101,17 @@ def needs_far_end(evidence: Evidence, trial: Trial) -> bool:
     # Without loopbacks the screen hears nothing of a switch that eats whole runs, since no copy shows their way.
     is_unscreened = lead["rate"] > SURE and not evidence.can_loop[trial.rival]
     return bool(is_unscreened or is_last_way_down(evidence.known, port))
+
+
+def is_taken_on_way_home(evidence: Evidence, weighing: Weighing) -> bool:
+    """Whether a top switch or prober with no known fault is given a suspect's many losses. Behind a policed mirror it
+    fits as well for as long as the suspect's probes are all that cross it, so it must be tried too."""
+    rival, is_next_to_copy = weighing.rival, weighing.own_hops["weights"][:, SHOWN] == 1
+    if rival == NONE or evidence.site.graph.level[rival] > 0 or evidence.known.faults["rate"][rival]:
+        return False
+    is_scattered = weighing.rows["loss"]["flags"] & SCATTERED > 0
+    is_many = weighing.rows["loss"]["events"] @ (is_next_to_copy & is_scattered) > ENOUGH / WIDE_MARGIN
+    return bool(is_many and weighing.fault["mode"] == SHOWN and evidence.policers.limit_any_mirror)
 
 
 def may_be_worse_for_large(evidence: Evidence, weighing: Weighing) -> bool:

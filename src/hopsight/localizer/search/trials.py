@@ -33,6 +33,7 @@ from hopsight.localizer.search.in_turn import InTurn
 from hopsight.localizer.search.leads import (
     aim_at,
     is_past_burst,
+    is_taken_on_way_home,
     needs_far_end,
 )
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
@@ -185,6 +186,8 @@ class Trials(dict[int, Trial]):
         evidence, node = self._evidence, trial.node
         self.following.close_count(trial, now)
         trial.began_at, trial.first_row, trial.weighed, trial.lead = now, evidence.log.end, 0, None
+        if not evidence.places.is_tried[node]:
+            evidence.history.tried_since[node] = now
         self[node], evidence.places.is_tried[node], evidence.news[node] = trial, True, 0
         evidence.places.forget(node)
         evidence.history.counted_since[node] = now
@@ -235,7 +238,10 @@ class Trials(dict[int, Trial]):
             for end in (port, int(graph.far_port[port])):
                 self._suspect(int(graph.owner[end]), Aim(DOWN, PINNED), now)
         # The census is too thin to show that a silent ToR's mirror merely lags, and a trial's probes are not.
-        for node in (*np.flatnonzero(self._evidence.is_missed).tolist(), *self._evidence.newly_unreached()):
+        # Several in one pod are more likely cut off by a leaf.
+        in_area = Counter(self.area_of[tor] for tor in self._evidence.newly_unreached())
+        silent = [tor for tor in self._evidence.newly_unreached() if in_area[self.area_of[tor]] == 1]
+        for node in (*np.flatnonzero(self._evidence.is_missed).tolist(), *silent):
             if not explained[node]:
                 self._suspect(node, Aim(DOWN, 0), now)
         for trial in [trial for trial in self.values() if needs_far_end(self._evidence, trial)]:
@@ -336,6 +342,8 @@ class Trials(dict[int, Trial]):
             self.following.note_weighing(trial, weighing, now)
         if not weighing or not trial.is_promising:
             trial.promising_since = math.inf
+            if weighing and trial.fault is None and is_taken_on_way_home(evidence, weighing):
+                self._suspect(weighing.rival, Aim(BOUNCE, PINNED | LARGE), now)
             return
         if (lost_at := weighing.rows["at"][weighing.shares > 0.5].max(initial=-math.inf)) > trial.lost_at:
             trial.lost_at, trial.crossed_by_then = lost_at, probes_through(self._evidence, node)
