@@ -4,12 +4,15 @@ import numpy as np
 import pytest
 
 from hopsight.cluster.messages import DUE, HEALTH_S, MISSED, PINNED
+from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.inference.candidates import best_weighing
+from hopsight.localizer.inference.patterns import OUTAGE
 from hopsight.localizer.search.leads import aim_at
+from hopsight.localizer.search.stopping import has_enough
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.plan.rounds import RUN, SWITCHES
-from hopsight.topology.graph import BOUNCE, DOWN
+from hopsight.topology.graph import BOUNCE, DOWN, NONE
 
 LEAF = "leaf-0-0"
 
@@ -109,8 +112,20 @@ def test_a_trial_aims_at_the_losses_that_no_host_can_have_had(new_bench):
     assert (weighing.rows["loss"]["nic"][-1] >= 0, aim_at(weighing).way) == (True, BOUNCE)
 
 
-def test_a_route_gets_its_marked_boost_past_a_mirror_that_can_copy_it(bench):
-    police(bench, LEAF, 17_000)
+@pytest.mark.parametrize("limit", [17_000, 6000], ids=["as the others", "misread"])
+def test_a_route_gets_its_marked_boost_where_mirrors_can_copy_it(bench, limit):
+    for switch, its_limit in ((LEAF, limit), ("leaf-2-0", 17_000), ("leaf-3-0", 17_000)):
+        police(bench, switch, its_limit)
     bench.lose_unmarked(bench.loopbacks(LEAF), 1)
     bench.watch.screen.leads[:] = [(loss, True) for loss, _ in bench.watch.screen.leads]
     assert bench.watch.dispatcher.boosts()["marked"].tolist() == [1]
+
+
+def test_a_count_of_outages_goes_on_until_they_can_be_told_from_sound_gear(bench):
+    node = police(bench, "tor-0-0", 17_000)
+    lead = np.zeros(1, FAULT)[0]
+    lead["node"], lead["port"], lead["pattern"], lead["rate"], lead["events"] = node, NONE, OUTAGE, 0.01, 45
+    trial, bench.evidence.news[node] = Trial(node, Stage.suspect, Aim(DOWN, 0), bench.now, lead=lead, rival=node), 200
+    assert not has_enough(bench.evidence, trial, bench.now + 5)
+    lead["events"] = 90
+    assert has_enough(bench.evidence, trial, bench.now + 5)

@@ -286,11 +286,13 @@ class Dispatcher:
     def boosts(self) -> np.ndarray:
         """A rack is boosted by its prober, at once. A route waits for this, since it may cross a policer."""
         site, level, rows = self._site, self._site.graph.level, []
+        known = self._evidence.policers.limits[COPIES]  # a late prober's bursts make some of these read far too low
+        are_roomy = np.isinf(known).all() or np.median(known[np.isfinite(known)]) > BOOST_RATE / 2
         for loss, is_marked in self._screen.leads:
             probes = int((BOOST_DROPS if site.rates.is_busy and not is_marked else LEAST_EVENTS) / site.promise.loss)
             path = loss["path"][: loss["hops"]]
             limits = self._evidence.policers.limits[:, path]
-            has_room = limits[COPIES].min() > BOOST_RATE / 2 and not np.isin(path, self.needing_copies).any()
+            has_room = (are_roomy or np.isinf(limits[COPIES]).all()) and not np.isin(path, self.needing_copies).any()
             if np.isinf(limits[LOOPBACKS]).all() and (has_room or not is_marked):
                 lowest, shape = int(level[path].max()), {name: loss[name] for name in ("traffic", "large", "key")}
                 shape |= {"marked": is_marked, "run": 1 + is_marked, "visits": (len(path) + 1) // 2 - lowest}

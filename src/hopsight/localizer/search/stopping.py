@@ -88,9 +88,13 @@ def has_stopped(evidence: Evidence, trial: Trial) -> bool:
 
 def has_enough(evidence: Evidence, trial: Trial, now: float) -> bool:
     """Whether more losses would add nothing, so that the count should begin again: the first may date from before a
-    neighbour's fault was known. But a count by uplink takes many hundreds."""
+    neighbour's fault was known. But a count by uplink takes many hundreds; and behind a policed mirror, where it
+    takes seconds to count again, outages are told from the switch's own sound gear only by about twice as many."""
     is_full = evidence.news[trial.node] > 2 * ENOUGH and now - trial.began_at > 2
     if not is_full or trial.lead is None or trial.lead["events"] <= ENOUGH:
+        return False
+    is_outage = trial.fault is None and trial.lead["pattern"] == OUTAGE and trial.rival == trial.node
+    if is_outage and trial.lead["events"] < 2 * ENOUGH and math.isfinite(evidence.policers.copy_limits[trial.node]):
         return False
     is_thin = trial.lead["events"] * trial.lead["rate"] < 2 * ENOUGH  # that count's odds are about half of this
     return not (trial.fault is None and is_thin and needs_count_by_uplink(evidence.known, trial.lead))
