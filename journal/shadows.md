@@ -88,6 +88,8 @@ So few faults show no gain beyond chance. None named a sound switch. With shadow
 
 ### At size they gain little
 
+It was later found that busy probers [sent hardly any](plain-mirrors.md#where-the-time-went) in these runs.
+
 `larkfield-plain-mirrors` on real processes, three alternate runs each on a full machine, with shadows for every likely suspect:
 
 | | in time, of 300 | p50 s | p99 s | the system's cores |
