@@ -88,11 +88,14 @@ def test_a_mirror_is_expected_to_have_the_limit_of_its_level(new_bench, unpolice
     assert np.isinf(bench.evidence.policers.limits[COPIES, bench.number["tor-3-3"]])
 
 
-@pytest.mark.parametrize(("loss", "are_few"), [(0.001, False), (0.02, False), (0.5, True)])
-def test_repeats_are_cut_only_if_they_help_to_overrun_a_mirror(bench, loss, are_few):
+@pytest.mark.parametrize(
+    ("probes", "loss", "are_few"),
+    [(2000, 0.001, False), (2000, 0.02, False), (2000, 0.5, True), (100_000, 0.002, False)],
+)
+def test_repeats_are_cut_only_if_they_help_to_overrun_a_mirror(bench, probes, loss, are_few):
     node = bench.number["tor-0-0"]
     report_copies(bench, {"tor-0-0": 20_000})
-    bench.evidence.mirrors.shares[node], bench.evidence.baselines.rates[node, DOWN] = 0.6, 2000
+    bench.evidence.mirrors.shares[node], bench.evidence.baselines.rates[node, DOWN] = 0.6, probes
     bench.evidence.policers.note_overrun(node, loss, bench.now)
     assert bench.watch.dispatcher.orders([], bench.now).few_repeats == are_few
 

@@ -36,6 +36,7 @@ from hopsight.localizer.tuning import (
     LIMIT_GROWTH,
     LIMIT_S,
     LIMIT_SHARE,
+    LOUD,
     RECENT_S,
     SILENT_S,
     STRAY_SHAPE,
@@ -120,19 +121,22 @@ class Policers:
         self._tails_before[LOOPBACKS, switch] = self._lost[LOOPBACKS, switch, TAILS]
         self._takes_whole[LOOPBACKS, switch] = True
 
-    def note_overrun(self, switch: int, loss: float, now: float) -> None:
-        """For a suspect that seems to lose that share. Its mirror can be so overrun, as by the repeats of what it
-        loses, that no run shows a tail. If it passes many copies and misses more, it is taken to be policed."""
+    def note_overrun(self, switch: int, loss: float, now: float) -> bool:
+        """For a suspect that seems to lose that share. Its mirror can be so overrun that no run shows a tail. If it
+        passes many copies and misses more, it is taken to be policed. Returns whether the repeats of what it loses
+        help to overrun it. Those are then cut in the whole fleet, at the cost of its coverage."""
         if (missing := self._mirrors.shares[switch, :, ANY_COPY].min()) < 1 / 2:
-            return
+            return False
         if (passing := self._passing(np.array([switch]), now)[COPIES, 0]) <= LEAST_LIMITS[COPIES]:
-            return
-        # Its loss reads too low by the copies that are missing. Repeats are cut in the whole fleet, or not at all.
-        if loss * self._baselines.rates[switch].sum() * REPEAT_RUN > TINY_SHARE * passing * (1 - missing):
-            self.overrun_at = now
+            return False
         if np.isinf(self.limits[COPIES, switch]):
             self.limits[COPIES, switch], self._most[COPIES, switch] = LIMIT_SHARE * passing, passing
             self._growth[COPIES, switch], self.policed_at[COPIES, switch] = LIMIT_GROWTH[0], now
+        loss /= max(1 - missing, TINY_SHARE)  # it reads too low by at least the copies that are missing
+        if loss < LOUD or loss * self._baselines.rates[switch].sum() * REPEAT_RUN < TINY_SHARE * passing:
+            return False
+        self.overrun_at = now
+        return True
 
     def note_refusing(self, switches: list[int], now: float) -> None:
         """They let so few loopbacks through that no run shows a tail."""

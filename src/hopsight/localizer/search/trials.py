@@ -333,7 +333,11 @@ class Trials(dict[int, Trial]):
             return
         is_loud = weighing and weighing.supposed_rate > LOUD and weighing.fault["events"] > ENOUGH / 2
         if weighing and (is_loud or (evidence.policers.are_any_known and is_promising(weighing.fault))):
-            evidence.policers.note_overrun(node, weighing.supposed_rate, now)
+            is_swamped = evidence.policers.note_overrun(node, weighing.supposed_rate, now)
+            if is_swamped and trial.fault is None and now - trial.staged_at < ACTIVE_S / 2:
+                self.count_afresh(trial, now)  # few of its losses could be placed, so its rate would read far too low
+                trial.lead = weighing.fault
+                return
         may_be_links = False
         if weighing and weighing.margin > 0 and node not in evidence.lifeless:
             weighing, may_be_links = self.following.narrow_to_link(trial, weighing, rows, work, now)
