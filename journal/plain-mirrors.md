@@ -41,8 +41,6 @@ No other cell lends it probes, so it is harsher than the fleet. Each row adds to
 The first two rows have other faults than the rest. In one cell, repeats cost coverage but no time: the delay needs another cell's suspect to cut them.
 Expected limits by themselves gained nothing, and probably lost: an order that overran its mirror had made up for the probers' cut.
 
-HELD
-
 ## At full size
 
 `larkfield-plain-mirrors` on 32 cores, one run each. Other work kept the last runs' probers at 92% of their pace, and then every ToR reads `partial` for want of probes.
@@ -51,8 +49,7 @@ HELD
 | --- | --- | --- | --- | --- | --- |
 | c837807c | 38.1 | 283 | 4.4, 18.2, never | 0 | 84% |
 | repeats alone | 32.7 | 287 | 4.5, 15.0, 18.1 | 0 | 87% |
-| 1df1e3a9: all but the count of outages, and misread limits | 31.8 | 294 | 3.8, 11.4, 14.3 | 0 | BIGF |
-BIGG
+| 1df1e3a9: all but the count of outages, and misread limits | 31.8 | 294 | 3.8, 11.4, 14.3 | 0 | 86% |
 
 Three of those six late faults began while an analyzer was dead.
 
