@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -16,6 +17,7 @@ import pytest
 from hopsight.api.client import ApiUnavailable
 from hopsight.api.notify.pages import UNCONFIRMED
 from hopsight.api.schema import ProbingRequest
+from hopsight.cluster.supervisor import ProcessGroup
 from hopsight.ledger.store import backup
 from hopsight_lab.cluster.local import Cluster
 from hopsight_lab.scenario.schema import Scenario, parse_event
@@ -152,15 +154,25 @@ def test_a_pause_that_was_confirmed_just_before_holds_though_one_api_node_never_
         assert not any(site.is_probing() for _ in range(8))
 
 
-def test_a_fault_is_paged_in_time_while_an_empty_store_waits_for_one_that_has_failed(watching):
+def test_a_fault_is_paged_in_time_while_an_empty_store_waits_for_one_that_has_failed(watching, tmp_path):
     with watching() as site:
+        command = [sys.executable, "-m", "hopsight", "alerts", "--config", str(site.cluster.config_path)]
+        terminal = ProcessGroup([*command, "--follow"], tmp_path / "terminal")
+        site.until(lambda: "No open alerts" in (tmp_path / "terminal").read_text(), PATIENCE_S)
         site.nodes.kill("store-0")
         shutil.rmtree(site.cluster.config.state_dir / "store-0")
         time.sleep(3)
         site.nodes.start("store-0")
         site.nodes.kill("store-1")
         site.inject("tor-0-1", **LOSS)
-        site.await_paged("tor-0-1")
+        try:
+            site.await_paged("tor-0-1")
+            site.until(lambda: re.search("unconfirmed +firing: tor-0-1", (tmp_path / "terminal").read_text()))
+        finally:
+            terminal.kill()
+        assert "unconfirmed alerts for tor-0-1" in " ".join(site.client.status().troubles)
+        listed = subprocess.run([*command, "--json"], capture_output=True, text=True)
+        assert not listed.stdout and json.loads(listed.stderr.splitlines()[0])["unconfirmed"]["switch"] == "tor-0-1"
 
 
 @pytest.mark.parametrize("seed", [83600001, 83600002, 83600003])

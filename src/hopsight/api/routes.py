@@ -122,6 +122,7 @@ class ApiNode:
         reported = [
             self.tracker.certificate_trouble,
             self.tracker.trouble,
+            self.stand_in.trouble,
             *self.tracker.disk_troubles,
             self.tracker.unsteadiness and f"this api node is not reliable, since {self.tracker.unsteadiness}",
             self.tracker.loss and self.tracker.loss.text,

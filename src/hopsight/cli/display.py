@@ -1,6 +1,7 @@
 """The API's answers as text for a terminal."""
 
 import json
+import sys
 import time
 from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING
@@ -177,11 +178,12 @@ def _show_probes(event: Part) -> None:
         say(f"  congestion {congestion}")
 
 
-def show_unconfirmed(events: list[AlertEvent]) -> None:
-    if events:
-        say(Text("The ledger is away. These events are unconfirmed, and earlier alerts may be open too:", "bold red"))
-    for event in events:
-        show_event(event)
+def show_unconfirmed(event: AlertEvent, as_json: bool) -> None:
+    """A program takes every line of the standard output for a confirmed event."""
+    if as_json:
+        print(json.dumps({"unconfirmed": event.model_dump(mode="json")}), file=sys.stderr, flush=True)
+    else:
+        say(_clock(event.at), Text("unconfirmed   ", "bold red"), f"{event.state}: {describe_event(event)}")
 
 
 def show_blind_spots(open_events: int, coverage: CoverageReport) -> None:

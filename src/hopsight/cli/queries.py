@@ -88,15 +88,14 @@ def alerts(
     ] = False,
 ) -> None:
     """List the open alerts, worst first, and the notices."""
-    from hopsight.api.client import ApiUnavailable, Refused
+    from hopsight.api.client import ApiUnavailable
     from hopsight.cli import display
 
     with connect(apis, config_file) as client:
         try:
             page = client.alerts()
         except ApiUnavailable:
-            with suppress(ApiUnavailable, Refused):
-                display.show_unconfirmed([] if as_json else client.unconfirmed_alerts())
+            _show_unconfirmed(client, [], as_json)
             raise
         _show_listing(page, as_json)
         if notices or not as_json:  # a program that asks only for JSON takes every line for an alert event
@@ -108,6 +107,7 @@ def alerts(
             if follow:
                 threading.Thread(target=_follow_notices, args=(client, coverage.notices, as_json), daemon=True).start()
         if follow:
+            threading.Thread(target=_follow_unconfirmed, args=(client, as_json), daemon=True).start()
             _follow_alerts(client, page.cursor, as_json)
 
 
@@ -138,6 +138,27 @@ def _follow_alerts(client: "Client", cursor: str, as_json: bool) -> None:
             time.sleep(RETRY_PAUSE_S)
         _show_listing(page, as_json)
         cursor = page.cursor
+
+
+def _show_unconfirmed(client: "Client", shown: list["AlertEvent"], as_json: bool) -> list["AlertEvent"]:
+    """Those that were decided while the ledger was away, but for the `shown`. Returns them all."""
+    from hopsight.api.client import ApiUnavailable, Refused
+    from hopsight.cli import display
+
+    try:
+        events = client.unconfirmed_alerts()
+    except (ApiUnavailable, Refused):
+        return shown
+    for event in (event for event in events if event not in shown):
+        display.show_unconfirmed(event, as_json)
+    return events or shown
+
+
+def _follow_unconfirmed(client: "Client", as_json: bool) -> None:
+    shown: list[AlertEvent] = []
+    while True:
+        time.sleep(NOTICES_EVERY_S)
+        shown = _show_unconfirmed(client, shown, as_json)
 
 
 def _follow_notices(client: "Client", shown: list["Notice"], as_json: bool) -> None:

@@ -124,6 +124,8 @@ def _doubts_about_links(paths: Paths, seen: Seen, found: list[Happening]) -> lis
     shut = [wiring.place(*happening.places[0][:2]) for happening in found if happening.kind in SHUT]
     if pair := paths.parted_by(shut):
         doubts.append("Each of the shortest paths between {} and {} has or had a shut link.".format(*pair))
+    if unsure := [str(place) for place in dict.fromkeys(shut) if place in wiring.side_places]:
+        doubts.append(f"{listed(unsure)} passed no probe, and may be dead: nothing shows that their traffic avoids it.")
     if parts := seen.parts:
         links = np.flatnonzero(paths.has_link & ~(parts.carrying() | parts.is_out)[parts.links])
         if unseen := [str(wiring.place_of_link(link)) for link in links.tolist()]:

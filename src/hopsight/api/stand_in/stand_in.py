@@ -15,6 +15,7 @@ from fastapi import Request, Response
 
 from hopsight.api.stand_in.log import Entry, StandInLog
 from hopsight.api.tracker import Tracker
+from hopsight.api.wording import listed
 from hopsight.base.config import Config
 from hopsight.base.records import AlertEvent
 from hopsight.cluster.stand_in import Answer, Asked
@@ -49,6 +50,12 @@ class StandIn:
     def events(self) -> list[AlertEvent]:
         """Those that the ledger may lack, in order."""
         return self._log.events
+
+    @property
+    def trouble(self) -> str | None:
+        """As a sentence for the operator, since nothing else in the API shows these alerts."""
+        switches = [*dict.fromkeys(event.switch for event in self._log.events if event.state != "resolved")]
+        return f"there are unconfirmed alerts for {listed(switches, 10)}; see `hopsight alerts`" if switches else None
 
     @property
     def knows_the_past(self) -> bool:
