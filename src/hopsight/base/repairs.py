@@ -65,6 +65,7 @@ class Leg(BaseModel, frozen=True):
     name: str = Field("", description="for people; empty if it is only a control")
     controls: tuple[int, ...] = Field((), description="the legs that share its way, but for the part that it tests")
     excused: float = Field(0, description="the loss that known faults elsewhere may add to it")
+    crosses_twice: bool = Field(False, description="each way, as on a link within one level")
     idle: tuple[str, ...] = Field((), description="a family that this part does not carry, as a class's name has it")
 
 

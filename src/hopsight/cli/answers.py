@@ -79,6 +79,7 @@ def show_timeline(report: TimelineReport) -> None:
 
 def show_impact(impact: Impact) -> None:
     rest, none = impact.count - len(impact.servers), "no server" + " for certain" * bool(impact.perhaps)
+    none = none if impact.are_listed else "not known, since the topology lists no servers in that fabric"
     say(f"Behind {listed(impact.parts)}: {', '.join(impact.servers) or none}" + f" and {rest:,} more" * bool(rest))
     if impact.perhaps:
         say(f"{impact.perhaps:,} more may be: the topology's `tier` and `pod` do not show which way is up.")

@@ -4,8 +4,11 @@ import numpy as np
 import pytest
 import yaml
 
+from hopsight.api.repair.recorder import Seen
+from hopsight.api.repair.verify_doubts import doubts_about, matters
 from hopsight.api.repair.verify_plan import plan
 from hopsight.api.repair.verify_schema import VerifyRequest
+from hopsight.api.repair.verify_verdict import judge
 from hopsight.api.web.maps import map_of
 from hopsight.base.config import Probing, Promise
 from hopsight.base.records import Reason
@@ -100,3 +103,18 @@ def test_a_bundle_between_buildings_counts_as_one_seen_cable(scene_of, tmp_path)
 def test_an_underlay_counts_its_leaves_paths(scene_of):
     scene = scene_of("fleets/underlay.yaml")
     assert [check(scene, parts).verdict for parts in ("spine1", "spine[1-2]")] == ["safe", "unsafe"]
+
+
+def test_no_drain_of_an_underlays_leaf_is_safe_since_its_servers_are_not_listed(scene_of):
+    scene = scene_of("fleets/underlay.yaml")
+    assert [check(scene, parts).verdict for parts in ("leaf1", "leaf1:spine1")] == ["unknown", "safe"]
+    assert scene.wiring.lists_no_servers.all() and not scene_of(FRONT_AND_BACK).wiring.lists_no_servers.any()
+
+
+def test_the_loss_that_a_verification_gives_for_a_link_between_buildings_is_of_two_round_trips(scene_of):
+    scene = scene_of(BUILDINGS)
+    asked = plan(VerifyRequest(part="b-spine1:a-spine1", by="ann"), scene.wiring, scene.alerts, Promise(), Probing(), 0)
+    seen = Seen.at_present(scene.picture, scene.wiring, scene.alerts, [], matters, 14)
+    doubts = doubts_about(asked, scene.wiring, seen, scene.picture, scene.alerts, 14)
+    counts = np.array([[[8000, 160 * bool(leg.name), 160 * bool(leg.name)]] for leg in asked.legs])
+    assert "there and back twice" in judge(asked, [counts], ["default"], doubts).answer

@@ -263,6 +263,10 @@ class _Drain:
         with_hosts = {*self._fabric.with_unprobed_hosts, *self._fabric.upper_switches}
         if own := [place.switch for place in self._asked if not place.peer and place.switch in with_hosts]:
             return f"{listed(own)} has hosts on its own ports, which are not counted here"
+        is_unlisted = self._wiring.lists_no_servers & self._fabric.is_empty_rack
+        leaves = {self._fabric.names[switch] for switch in np.flatnonzero(is_unlisted).tolist()}
+        if own := [place.switch for place in self._asked if not place.peer and place.switch in leaves]:
+            return f"the topology does not list the servers under {listed(own)}, so it may cut them off"
         touched = {
             *self._host_names(self._hosts),
             *(p.switch for p in self._asked if p.peer not in self._fabric.number),

@@ -188,11 +188,13 @@ def impact(node: Node, switch: str, limit: Annotated[int | None, Query(ge=0, le=
     places = happenings.faulty_places(claim, known.wiring)
     hosts, uppers = known.wiring.hosts_behind(exposed := exposed_places(claim, known.wiring))
     all_hosts, all_uppers = known.wiring.hosts_behind(exposed, or_may_be=True)
+    number = known.wiring.fabric.number.get(switch)
     return Impact(
         switch=switch,
         parts=[*map(str, places)],
         ends=ends_of(claim, known.wiring),
         count=len(hosts) + len(uppers),
+        are_listed=not (number is not None and known.wiring.lists_no_servers[number]),
         perhaps=len(all_hosts) + len(all_uppers) - len(hosts) - len(uppers),
         servers=[*(known.wiring.hosts[host] for host in hosts[:limit].tolist()), *uppers][:limit],
         labels=dict([*known.among(hosts, uppers).items()][:limit]),

@@ -115,6 +115,7 @@ class Impact(BaseModel):
     ends: list[list[tuple[str, str]]] = Field(description="for each part that is a link: its ports, at both ends")
     count: int
     perhaps: int = Field(0, description="how many more may be, where the topology's `tier` and `pod` do not tell")
+    are_listed: bool = Field(True, description="false in an underlay with no hosts: its servers are not known")
     servers: list[str] = Field(description="all of them, unless `limit` was given")
     labels: LabelCounts
 

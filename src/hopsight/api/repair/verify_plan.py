@@ -130,7 +130,8 @@ def _legs(wiring: Wiring, places: list[Place], links: list[int], nics: list[int]
     for place in map(wiring.place_of_link, links):
         add("link", place.peer or "", peer=place.switch, name=str(place), controls=[add("bounce", place.switch)])
     for place in _side_links(places, wiring):
-        add("link", place.switch, peer=place.peer, name=str(place), controls=[add("bounce", place.switch)])
+        controls = [add("bounce", place.switch)]
+        add("link", place.switch, peer=place.peer, name=str(place), controls=controls, crosses_twice=True)
     for nic in nics:
         place = wiring.place_of_nic(nic)
         others = [n for n in wiring.nics_under(fabric.number[place.switch]) if n not in nics][:SIBLINGS]

@@ -97,10 +97,11 @@ def _verdict(asked: Verification, legs: list[LegReport], measured: str, doubts: 
         )
     if worst.verdict == "failed":
         whose = "" if is_looped else " The cause may be the port, its cable or the server itself."
-        rate = f"between {percent(loss.low)} and {percent(loss.high)}"
+        twice = " twice" * any(leg.name == worst.name and leg.crosses_twice for leg in asked.legs)
+        rate = f"between {percent(loss.low)} and {percent(loss.high)} there and back{twice}"
         return (
             "failed",
-            f"Failed: {where} lost {loss.lost:,} of {loss.of:,} probes, so {rate} there and back.{beside}{whose}",
+            f"Failed: {where} lost {loss.lost:,} of {loss.of:,} probes, so {rate}.{beside}{whose}",
         )
     if worst.verdict == "unknown":
         causes = "A policer, a host that is busy or off, or loss elsewhere or that comes and goes may be the cause"

@@ -14,6 +14,7 @@ from hopsight.base.caches import cached_method
 from hopsight.base.sightings import LinkRows, Rows
 from hopsight.topology.addresses import address_text
 from hopsight.topology.cabling import Cabling, spread
+from hopsight.topology.domains import domains_of
 from hopsight.topology.fabric import TO_NIC, TO_OWN_LEVEL, TO_SWITCH, Fabric
 from hopsight.topology.names import interface_of, interface_of_nic, number_hosts
 from hopsight.topology.tiers import Tiers, tiers_over_servers
@@ -184,6 +185,14 @@ class Wiring(Cabling):
     def above(self, switches: Iterable[int]) -> np.ndarray:
         """For each switch, whether it is one of those or on the probers' way to one."""
         return spread(len(self.fabric), switches, self.layers[::-1], self.lower, self.upper)
+
+    @cached_property
+    def lists_no_servers(self) -> np.ndarray:
+        """For each switch: whether it is of an underlay, whose servers the topology leaves out."""
+        is_so = np.ones(len(self.fabric), bool)
+        for domain in domains_of(self.fabric):
+            is_so &= ~(domain.has_switch & domain.has_switch[self.fabric.nic_switch].any())
+        return is_so
 
     def hosts_behind(self, places: Collection[Place], or_may_be: bool = False) -> tuple[np.ndarray, list[str]]:
         """Surely under any of those parts: the numbers of the hosts in racks, and the names of the others."""

@@ -13,6 +13,7 @@ const perSecond = (rate) => (rate === null ? "?" : rate ? h("strong", rate.toLoc
 function impactCard(name, { data: found, problem }) {
   if (!found) return card("Who is behind it", quiet(problem ? `Unknown: ${problem}.` : "Asking…"));
   const rest = found.count - found.servers.length;
+  if (!found.are_listed) return card("Who is behind it", h("p", "That is not known: the topology lists no servers in this fabric."));
   return card(`Who is behind it: ${count(found.count, "server")}${found.perhaps ? " for certain" : ""}`,
     found.perhaps > 0 && h("p", `${found.perhaps.toLocaleString("en")} more may be: the topology's tiers and pods do not show which way is up.`),
     labelLinks(found.labels) || (found.count > 0 && quiet("None of them has a label.")),
