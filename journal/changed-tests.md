@@ -327,7 +327,7 @@ Not yet read by a second person. These follow [a change of design](webhook-queue
 
 ## IPv6
 
-Not yet read by a second person.
+A second person read the differences in these files, and found them as strict.
 
 | test | change |
 | --- | --- |
@@ -336,7 +336,7 @@ Not yet read by a second person.
 
 ## Tests that demanded that several fabrics be refused, or their links unprobed
 
-Not yet read by a second person.
+A second person read those of `test_containerlab`, `test_gear`, `test_unprobed`, `downtime.py` and `detection.py`. They are as described. The new excuse applies only to a fabric whose own probers are all down.
 
 | test | what changed |
 | --- | --- |
@@ -368,3 +368,7 @@ Not yet read by a second person.
 | `test_rate`, probes that were counted while the copies were lost | it demanded an interval that holds 3%, on a draw in which the bench drops 27 of 1,488 probes. The exact interval of that ends at 2.6%, and it passed because a fifth of the probes went uncounted. It now demands the bench's own counts, to within 5%, and fails on the old code |
 | `test_links_beside`, losses whose link no copy shows | it called `Events.keeps_to_link`, which is gone. It now asks `weigh_in_place`, with the same two verdicts. Half of the losses lack their link, where all did: with none on the link there is nothing to weigh |
 | `test_relapses`, a node that was paused | one more assertion, of the page's rate |
+
+## A link between buildings that passes nothing
+
+Not yet read by a second person. `test_nor_are_they_clear_if_both_links_are_shut` demanded that `between` be `clear` beside one such link, which may be dead. It now demands `unknown` there, and `clear` within a building.
