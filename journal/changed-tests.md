@@ -356,6 +356,7 @@ Not yet read by a second person. The same person changed the product and these.
 | `test_look_alikes`, `test_stops`, `test_sound_switches`, `test_cut_off_pod`, `test_same_packets` | they demanded a dead ToR's exact causes, or none. They now demand exactly those and its uplinks. One demands the queue's new words |
 | `checks/either.py` | it accepts a listed cause at other switches only if just that happened: every listed link dead, every uplink shut below the top, or a twin's fault within 2 s of the switch falling silent. It accepts a listed queue for replies alone if that is always full, and any queue in a warning. All count as pages for sound gear |
 | `checks/notices.py` | it accepts `host_port_silent` for a firewall under one ToR of a pair; `last_hop_loss` at a faulty ToR's partner; and `ambiguous_loss` at an unlisted faulty switch's twin. Each notice's words list that cause |
+| `checks/precision.listed_links_true` | a part that says "this link, or the whole switch" is true of a fault of that whole switch, as `wrong_part` already had it. A strict record still refuses it |
 | `answers/draw.py` | loss of only 1,490-byte packets on their way up is no longer due an alert: no probe is so large there, as the manual says. The draws are the same |
 The audit's `a_critical_alert_reaches_the_pager` counted only pages from 2 s before an alert was seen in the feed. It now counts them from when the alert was decided, since [an unconfirmed page](without-the-ledger.md) comes before the feed has it.
 

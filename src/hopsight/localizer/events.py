@@ -378,11 +378,11 @@ class Events:
             return "corruption"
         is_reached = evidence.links.is_still_reached(node, now)
         is_reached |= node in evidence.starved.tors and bool(evidence.mirrors.is_heard(now, node))
-        if silent_since >= proof.lost_at:  # no silence is asked for, so nothing may have passed amid its losses
-            is_reached |= bool(evidence.mirrors.passed_at[node] > proof.rows["sent_by"].min())
+        has_passed = bool(evidence.mirrors.passed_at[node] > proof.rows["sent_by"].min())  # amid its losses
+        is_reached |= has_passed and silent_since >= proof.lost_at  # which must do where no silence is asked for
         if (fault["mode"], fault["port"], fault["traffic"]) == (EATEN, NONE, ANY) and not is_reached:
             passed_at = self._passed_at(node)
-            if fault["rate"] > 0.5 and passed_at < silent_since:
+            if fault["rate"] > (GROSS_LOSS if node in evidence.lifeless else 0.5) and passed_at < silent_since:
                 return "down"
             if fault["pattern"] == OUTAGE and passed_at < proof.lost_at:
                 return "loss"  # it passes nothing, and will soon be called down
@@ -395,7 +395,8 @@ class Events:
         is_unlike |= proof.takes_all_flows or proof.shape.takes_all_flows
         by_runs, by_flows = fault["pattern"] != RANDOM, fault["pattern"] == FLOWS
         is_black_hole = evidence.flows.is_black_hole(fault, by_runs, now, by_flows, bool(is_unlike))
-        is_black_hole &= not proof.shape.splits_flows
+        may_be_dead = not (has_passed or is_reached) or evidence.lifeless_at[node] > now - ACTIVE_S
+        is_black_hole &= not proof.shape.splits_flows and not (may_be_dead and fault["mode"] == EATEN)
         # One that goes with size reads high or low by the sizes that were last sent, and its kind must not follow.
         return "blackhole" if is_black_hole and (evidence.flows.loudest(node) > 0.5 or not is_unlike) else "loss"
 

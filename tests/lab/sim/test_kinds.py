@@ -60,3 +60,22 @@ def test_a_black_hole_that_turns_into_random_loss_does_not_go_to_and_fro(is_back
     record = Simulation(Scenario.model_validate(fields | {"events": events})).run()
     kinds = [kind for kind, _ in groupby(alert.kind for alert in record.alerts)]
     assert kinds[kinds.index("blackhole") :] == ["blackhole", "loss"] + ["blackhole"] * is_back
+
+
+def test_random_loss_is_not_called_a_black_hole_for_the_flows_that_a_neighbour_kills() -> None:
+    """The lost flows' next hop is known only for loopbacks. The others are not on a second link for that."""
+    quiet = {"at": 1, "rate": 0.001, "direction": "down"}
+    hole = quiet | {"kind": "blackhole", "switch": "spine-1-1", "eats_mirror": True}
+    loss = quiet | {"at": 1.6, "kind": "loss", "switch": "border-1", "stage": "egress"}
+    fabric = {
+        "pods": 2,
+        "tors_per_pod": 2,
+        "leaves_per_pod": 2,
+        "spines_per_plane": 3,
+        "borders": 2,
+        "hosts_per_tor": 10,
+    }
+    fields = {"duration": 7, "fabric": fabric, "cluster": {"analyzers": 1}, "events": [hole, loss]}
+    for seed in range(3):
+        claims = Simulation(Scenario.model_validate(fields | {"seed": seed})).run(until=7).claims
+        assert {alert.kind for alert in claims if alert.switch == "border-1"} == {"loss"}, seed

@@ -7,7 +7,7 @@ import numpy as np
 from hopsight.localizer.coverage.traffic import Traffic
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.mirrors import ANY_COPY
-from hopsight.localizer.tuning import ACTIVE_S, SILENT_S
+from hopsight.localizer.tuning import ACTIVE_S, DEAD_ODDS, RECENT_S, SILENT_S
 from hopsight.topology.graph import UPPER, ports_of
 
 OVERRUN_SHARE = 0.75  # derived: of a mirror's copies; the most for which `Links` allows in telling shut from dead
@@ -35,8 +35,12 @@ class Unreachable:
 
     def _would_show_dying(self, node: int, now: float) -> bool:
         """A switch is off, and not dead, if no routed probe dies on its way to it. That is known only while a switch
-        above it has been copying a fair share of them. And one must pass loopbacks on, or all its links look shut."""
+        above it has been copying a fair share of them. And one must pass loopbacks on, or all its links look shut.
+        A link may read as shut on slight odds, so at first all must have the full odds."""
         graph, passed_at = self._site.graph, self._evidence.links.table["passed_at"]
+        links = self._evidence.links.table[graph.far_port[ports_of(graph, node, UPPER)]]
+        if ((links["odds"] > -DEAD_ODDS) & (links["died_at"] > now - ACTIVE_S - RECENT_S)).any():
+            return False
         return bool(graph.level[node] == 0) or any(
             now - self._overrun_at[upper] > SILENT_S and passed_at[ports_of(graph, upper)].max() > now - ACTIVE_S
             for upper in graph.peer[ports_of(graph, node, UPPER)].tolist()

@@ -149,7 +149,7 @@ class Flows:
         if len(links) and not tally.halved and not tally.is_black_hole:  # it may be one, so more repeats are sought
             tally.asks_until = max(tally.asks_until, now + ACTIVE_S)
         far_ends = self._known.places.graph.peer[[link for link in tally.links if link != NONE]]
-        is_located = len(tally.links) > 1 or (by_runs and not np.isin(far_ends, holes).any()) or fault["port"] != NONE
+        is_located = len(far_ends) > 1 or (by_runs and not np.isin(far_ends, holes).any()) or fault["port"] != NONE
         may_be = is_located and (tally.is_black_hole or tally.is_so_lately or _is_beyond_chance(tally))
         tally.is_black_hole = bool(may_be and _kills_flows(tally, rate, by_runs, by_flows))
         tally.is_so_lately = bool(may_be and rate < LOUD and _kills_flows_lately(tally))

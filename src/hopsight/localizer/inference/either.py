@@ -39,14 +39,17 @@ def of_proof(evidence: Evidence, fault: np.void, rows: np.ndarray, hops: np.ndar
     if node >= len(site.fabric):
         return None
     if fault["rate"] > ROUGHLY_ALL:
-        either = _of_total_loss(evidence, node, now)
-        is_unreached = _is_lifeless_tor(evidence, node, now) or (
-            node >= site.fabric.first_tor and evidence.is_missed[node]
+        either, is_missed = (
+            _of_total_loss(evidence, node, now),
+            node >= site.fabric.first_tor and evidence.is_missed[node],
         )
-        if port == NONE and fault["mode"] == EATEN and is_unreached and node not in evidence.starved.tors:
+        is_unreached = (is_missed or _is_lifeless_tor(evidence, node, now)) and node not in evidence.starved.tors
+        if port == NONE and fault["mode"] == EATEN and is_unreached:
             return causes.or_dead_links(site, either, node, graph.peer[ports_of(graph, node, UPPER)].tolist())
         if either:
             return causes.or_dead_links(site, either, node, [graph.peer[uplink]]) if is_link else either
+        if is_link and is_unreached:  # its other uplinks are out of use
+            return causes.link_or_switch(site, node, graph.peer[uplink])
     if is_link and _leads_to_only_prober(evidence, uplink, now):
         return causes.link_to_only_prober(site, node, graph.peer[uplink])
     if is_link and fault["precise"] <= PRECISE_ODDS and hidden_links(evidence, fault, now):

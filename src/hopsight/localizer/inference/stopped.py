@@ -152,7 +152,9 @@ def were_bound_for_the_dead(evidence: Evidence, weighing: Weighing) -> np.ndarra
     peers, into = ahead["node"], graph.peer[evidence.links.having(State.dead)]
     was_dead = sent_by < evidence.lifeless_at[peers] + RECENT_S
     was_dead |= np.isin(peers, into) & (evidence.mirrors.passed_at[peers] < sent_by)  # its other links may be untried
-    was_dead &= fault["port"] == NONE or peers != graph.peer[fault["port"]]  # an alert for a link names its far end
+    if fault["port"] != NONE:  # an alert for a link names its far end, but a ToR that has stopped gets its own
+        is_tor = (peers >= evidence.site.fabric.first_tor) & (sent_by < evidence.lifeless_at[peers] + RECENT_S)
+        was_dead &= (peers != graph.peer[fault["port"]]) | (is_tor & evidence.would_show_death()[peers])
     return np.asarray(was_dead & (peers != NONE) & (ahead["weights"][:, EATEN] > 0.5))
 
 

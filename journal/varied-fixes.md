@@ -1,0 +1,42 @@
+# Varying the scenarios of earlier fixes
+
+The tests of 25 closed or narrowed bugs were varied at random, by someone who wrote none of their fixes, and checked for false statements.
+About one run in fifteen said something false. The false pages, a crash and the false kinds were mended, each with a test.
+A test that pins one scenario guards little around it, so this is worth repeating after any change to the localizer.
+
+## How
+
+Each run took one test's scenario, a new seed, and one to three changes. A fault got another stage, direction, rate, kind or end of its link, or began to take its copies.
+Or something was added beside it: a shut link, a switch that is off or dead, a mirror's trouble, no IP-in-IP, stalled or absent hosts, or a node that is killed or paused.
+Runs were cut to 18 s, and took about 12 s of CPU each.
+
+| | bugs |
+| --- | --- |
+| varied | ALR1 to ALR4, ALR7, BRS2, CLI11, DET1, DET3, FAB12, L13, LIFE1, LIFE3, N115, N480, N527, NEAR1, NET6, NOT4, OUT20, OUT24, REA3, TRU21, W2, WRG2 |
+| not varied, since their files name no simulation | CORE4, FAB4, FAB14, FALS3, FALS4, HOUR1, LIFE2, LIFE6, N918, SRCH3 |
+| not varied, as too large | N325 |
+
+No all-clear falls within 18 s, so this says nothing of the fixes to those. What a test does beyond its scenario, such as a change of topology, was lost.
+
+A second search drew a shut uplink, a dead ToR and a killed analyzer together, since that had once been seen to page a sound leaf.
+
+## What it found
+
+| from | what was said | cause | now |
+| --- | --- | --- | --- |
+| ALR4 | a page for the drained leaf | [a count put the losses on it](bugs/ALR4.md) | mended |
+| WRG2 | pages for a sound leaf, and for the sound ToR of a pair | [two biased counts](bugs/WRG2.md) | mended |
+| the second search | a page for a sound leaf's link to a dead ToR | a link's alert was let through beside a dead far end, since it names that end. After a restart it came before the ToR's own | the link waits for the ToR's page, which lists it |
+| the same | a dead ToR was a black hole on one link, as in `bonds:82400111` | only a fault of the whole switch was checked for silence | no switch is called a black hole while it passes nothing. That seed itself no longer showed it |
+| NEAR1 | random loss at a border was a black hole | its spine's dead flows were on two links: the real one, and "unknown" | only known links count |
+| NOT4 | `unreachable` at a top switch that forwards | its twin's mirror was not yet measured, and was taken to explain the uncopied probes | nothing that may forward is called unreachable. So a switch that is off beside an unmirrored twin gets no notice |
+| ALR7 | the localizer failed | it aimed probes at racks below a ToR's hosts | mended |
+| W2 | pages for queues that drop 92% and 95% | too few runs tell them from outages | true, since they list the queue. The checks call them needless |
+| ALR7 | an update listed probes that the other bundle lost | not traced | open, in [ALR7](bugs/ALR7.md) |
+| ALR4 | `last_hop_loss` for every port of a rack whose uplink lost half | not traced. It came after a takeover, and went with another change of the draws | open |
+| ALR2, ALR7 | a second page, though nothing had grown | not traced | open |
+| CLI11 | a ToR's black hole was dropped from its alert for a later fault of its link | not traced | as [HID4](bugs/HID4.md) |
+| FAB12 | a ToR with an alert died, and the page for that replaced its alert | such a page has no trial, so the first fault is forgotten. It pages again only if probes still meet it | open |
+
+Two pinned tests came to say something false when the draws moved, and were mended too. Spines that sent copies were said to be dead or off, where packets are sprayed.
+And a dead spine was `unreachable` for 2 s, while its links read as shut on slight odds.
