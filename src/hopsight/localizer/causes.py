@@ -62,6 +62,11 @@ def back_amid_losses(site: Site, node: int, twins: list[int]) -> Either:
     return Either(seen=f"{site.name_of(node)} forwards again, but probes still vanish at its level", causes=causes)
 
 
+def back_with_earlier_fault(site: Site, node: int) -> Either:
+    earlier = _cause(site, "fault", [node], "the fault that it had before is not yet shown to be over")
+    return Either(seen=f"{site.name_of(node)} forwards again", causes=[earlier])
+
+
 def unreachable(site: Site, node: int, may_be_off: bool, may_be_hosts: bool) -> Either | None:
     """None if it can only be dead."""
     is_tor = node >= site.fabric.first_tor

@@ -22,6 +22,7 @@ from hopsight.plan.site import Site
 
 LASTING_S = 1.0  # chosen: a loud fault nearby, which could take the same probes, is proved in less
 LEAST_LISTED = 3  # given: an alert rests on several probes
+FOLLOWED = "signature", "signature_peer", "signature_missed", "open_faults"
 
 log = structlog.get_logger()
 
@@ -99,6 +100,8 @@ class GroupPages:
         event.evidence = unseen or self._words.lost_probes(group.rows)
         if said := writer.open(name):
             event.state, event.page, event.grew = "updated", max(said.page, 1) + (not told), None if told else "scope"
+            if len(nodes) == 1:  # its earlier faults are still followed, and must be shown to be over
+                event = event.model_copy(update={field: getattr(said, field) for field in FOLLOWED})
         if writer.write(event, now):
             log.info(event.state, switch=name, kind=event.kind, suspects=event.suspects)
 

@@ -112,3 +112,11 @@ def test_what_a_leaf_eats_is_not_put_on_its_twin_whose_bundle_to_that_tor_is_dra
     dead = {"at": 4.8, "kind": "blackhole", "switch": "leaf10", "peer": "tor10", "member": 0, "rate": 1}
     record = run_on_three_levels(2, 9, drain, dead | {"stage": "egress", "eats_mirror": True}, seed=83510028)
     assert links_named(record) == {frozenset(("leaf10", "tor10"))}
+
+
+def test_replies_that_an_unmirrored_leaf_eats_are_not_put_on_the_ports_of_their_hosts() -> None:
+    drain = {"at": 1.2, "kind": "link_down", "switch": "tor10", "peer": "leaf11"}
+    dead = {"at": 4.8, "kind": "blackhole", "switch": "leaf10", "peer": "tor10", "member": 0, "rate": 1}
+    dark = {"at": 0.2, "kind": "mirror_off", "switch": "leaf10"}
+    record = run_on_three_levels(2, 10, drain, dead | {"eats_mirror": True}, dark)
+    assert not any(("last_hop_loss", "tor10") in reading.notices for reading in record.coverage)

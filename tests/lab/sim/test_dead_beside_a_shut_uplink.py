@@ -31,3 +31,17 @@ def test_it_is_paged_itself_and_not_as_a_black_hole_or_just_a_link(case: str) ->
     claims = Simulation(Scenario.model_validate(fields | {"noise": NOISE, "events": events})).run(until=19).claims
     assert {alert.switch for alert in claims} == {TOR}
     assert not [str(alert) for alert in claims if alert.kind == "blackhole" or not alert.either]
+
+
+def test_a_fault_that_it_had_before_is_not_forgotten_when_it_is_paged_as_unreachable() -> None:
+    events = [{"at": 0.8, "kind": "loss", "switch": TOR, "rate": 0.05, "min_bytes": 1470}]
+    events += [
+        {"at": 3.2, "kind": "mirror_mtu", "switch": "*"},
+        {"at": 4.8, "kind": "switch_off", "switch": "leaf-0-0"},
+    ]
+    events += [{"at": 5.2, "for": 11, "kind": "switch_down", "switch": TOR}]
+    fields = {"seed": 1, "duration": 55, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
+    record = Simulation(Scenario.model_validate(fields | {"events": events})).run(until=55)
+    seen = [alert.either.seen for alert in record.claims if alert.either]
+    assert seen == [f"{TOR} and its rack are unreachable", f"{TOR} forwards again"]
+    assert "resolved" not in {alert.state for alert in record.alerts}

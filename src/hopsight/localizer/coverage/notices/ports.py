@@ -65,9 +65,12 @@ class PortLoss:
         _count(self._evidence.known, rows, self._new, self._slow_at)
 
     def lossy(self) -> tuple[np.ndarray, np.ndarray]:
-        """The NICs that lose far more than the others of their racks, and about what share of probes."""
-        tests = self._tests[self._tests["is_lossy"]]
-        return self._nics[self._tests["is_lossy"]], tests["rate"].clip(max=1)
+        """The NICs that lose far more than the others of their racks, and about what share of probes. The rack's
+        probes and each port's are counted in different ways, so the numbers lost must bear that out."""
+        racks, lost = self._site.rack_of[self._nics], self._tests["lost"]
+        by_others = (np.bincount(racks, lost)[racks] - lost) / (self._sizes[racks] - 1).clip(1)
+        is_so = self._tests["is_lossy"] & (lost > RACK_MARGIN * by_others)
+        return self._nics[is_so], self._tests["rate"][is_so].clip(max=1)
 
     def streams(self) -> np.ndarray:
         """Marked probes, as SEGMENT, for the lossy NICs that get so few that their repair would be slow to show."""
