@@ -421,7 +421,9 @@ class Events:
         is_routed = loss["nic"] >= 0
         host = self._edge.host_of(loss) if is_routed else None
         link, stage = [], int(fault["slot"]) & 1
-        if NONE != fault["port"] == row["path"][at]["ports"][stage]:
+        # No copy shows whether one that was to turn back over a side link was lost on its way in or out.
+        turns_back = at == seen_at and row["path"][at]["ports"].min() >= self._site.graph.sides[-1]
+        if NONE != fault["port"] == row["path"][at]["ports"][stage] and not (turns_back and stage == ENTERING):
             ends = [self._site.name_of(int(end)) for end in (self._site.graph.peer[fault["port"]], fault["node"])]
             link = ends if stage == ENTERING else ends[::-1]
         ends_here = at != seen_at or (link and stage == ENTERING)

@@ -20,8 +20,8 @@ def wiring_of(name: str) -> dict:
     return yaml.safe_load((FLEETS / f"{name}.yaml").read_text())
 
 
-def run(wiring: dict, duration: float, *events: dict) -> Record:
-    fields = {"seed": 1, "duration": duration, "fabric": {"wiring": wiring}, "events": events}
+def run(wiring: dict, duration: float, *events: dict, seed: int = 1) -> Record:
+    fields = {"seed": seed, "duration": duration, "fabric": {"wiring": wiring}, "events": events}
     return Simulation(Scenario.model_validate(fields)).run(until=duration)
 
 
@@ -81,6 +81,28 @@ def test_a_rail_that_stops_is_paged_as_dead_or_off(rails: list[str], kind: str, 
     record = run(bare_rails(3, probers=1), 13, *({"at": 3, "kind": kind, "switch": rail} for rail in rails))
     assert sorted((alert.switch, alert.kind) for alert in record.firing) == [(rail, "down") for rail in rails]
     assert all(("switched_off", rail) in set().union(*causes_paged(record)) for rail in rails)
+
+
+@pytest.mark.parametrize("rails", [4, 3], ids=["that has another rail", "that has no other"])
+def test_a_rail_that_drops_probes_for_its_hosts_before_it_copies_them_is_told_from_its_prober(rails: int) -> None:
+    fault = {"at": 1, "kind": "loss", "switch": "rail0", "rate": 0.01, "direction": "down", "stage": "egress"}
+    record = run(bare_rails(rails, probers=2), 11, fault | {"eats_mirror": True})
+    assert [alert.switch for alert in record.firing] == ["rail0"]
+
+
+def test_the_promised_loss_towards_a_rack_of_two_hosts_pages_in_time() -> None:
+    fault = {"at": 1, "kind": "loss", "switch": "b-tor2", "rate": 0.001, "direction": "down", "stage": "egress"}
+    for seed in range(12):
+        record = run(wiring_of("two-buildings"), 11, fault, seed=seed)
+        assert any(alert.severity == "critical" for alert in record.claims), "it was not paged in time"
+
+
+def test_rails_that_are_dead_or_lossy_are_not_told_as_their_probers_loss() -> None:
+    events = [{"at": 1, "kind": "switch_down", "switch": rail} for rail in ("rail0", "rail1")]
+    loss = {"at": 1, "kind": "loss", "direction": "down"}
+    events += [loss | {"switch": "rail2", "rate": 0.12, "stage": "egress", "burst_ms": 5, "eats_mirror": True}]
+    record = run(bare_rails(4, 1), 16, *events, loss | {"switch": "rail3", "rate": 0.035})
+    assert not any(kind == "prober_loss" for reading in record.coverage for kind, _ in reading.notices)
 
 
 def test_the_two_planes_of_a_containerlab_file_run() -> None:

@@ -110,7 +110,8 @@ def _way_left(egress: np.ndarray, rows: np.ndarray) -> np.ndarray:
     losses = rows["loss"]
     is_seen_leaving = egress[losses["path"][np.arange(len(losses)), losses["outward_hops"] - 1]] != EGRESS_NONE
     end = np.where(losses["nic"] < 0, 2 * losses["hops"], 2 * losses["outward_hops"] - 2 + is_seen_leaving)
-    return np.asarray((losses["flags"] & CORRUPTED > 0) * (1 - losses["first_lost_after"] / end).clip(0))
+    is_damaged = (losses["flags"] & CORRUPTED > 0) & (end > 0)  # a bare rail's first copy may be its last
+    return np.asarray(is_damaged * (1 - losses["first_lost_after"] / end.clip(1)).clip(0))
 
 
 def _likely_onset(times: np.ndarray) -> float:

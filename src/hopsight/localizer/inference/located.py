@@ -29,6 +29,7 @@ from hopsight.localizer.inference.last_uplink import (
 from hopsight.localizer.inference.look_alikes import may_be_hosts
 from hopsight.localizer.inference.neighbours import do_top_switches_lose_alike, has_twins
 from hopsight.localizer.inference.one_link import spares_other_ways
+from hopsight.localizer.inference.other_tops import spares_other_racks
 from hopsight.localizer.inference.own_links import lose_alike
 from hopsight.localizer.inference.patterns import RANDOM, unit_of
 from hopsight.localizer.inference.policed import may_be_policers
@@ -105,6 +106,8 @@ def _are_not_one_neighbours(
     is_so = ~is_shared | (beside["node"] == NONE) | (weighing.fault["port"] != NONE)
     if (on_one := weighing.sure_events.astype(float) * ~is_so).any():
         is_so |= _are_inside(evidence, weighing, on_one) | _is_on_both_sides(evidence, weighing, on_one)
+        if at_prober.any() and (is_so & (on_one > 0)).any() and spares_other_racks(evidence, weighing, now):
+            return np.asarray(is_so)
     # If most of them may be one prober's own, so may the rest, with a copy missing.
     return np.asarray(is_so & ~(at_prober & (events @ (at_prober & is_shared) > events @ (at_prober & ~is_shared))))
 

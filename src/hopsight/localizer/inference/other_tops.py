@@ -7,7 +7,7 @@ from hopsight.cluster.messages import UNMARKED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import BACKGROUND, RECENT_S, WIDE_MARGIN
+from hopsight.localizer.tuning import BACKGROUND, RECENT_S, RIVAL_ODDS, SILENT_S, WIDE_MARGIN
 from hopsight.topology.graph import NONE, ports_of
 
 
@@ -32,6 +32,22 @@ def are_lost_at_every_top(evidence: Evidence, weighing: Weighing, now: float) ->
             if len(ports) and (lost > 1 + probes * fault["rate"] / WIDE_MARGIN).all():
                 is_so |= is_there & (weighing.rows["loss"]["prober"] == prober)
     return is_so
+
+
+def spares_other_racks(evidence: Evidence, weighing: Weighing, now: float) -> bool:
+    """For a bare rail that seems to eat routed probes as they come from a prober: whether that prober's routed probes
+    pass its other links. Loopbacks cannot show that, since its firewall may spare them."""
+    site, fault, rows = evidence.site, weighing.fault, weighing.rows
+    if fault["node"] < site.fabric.first_tor or not (is_there := _top_at(rows, ENTERING) == fault["node"]).any():
+        return False
+    prober, since = int(np.bincount(rows["loss"]["prober"][is_there]).argmax()), rows["at"][is_there][0]
+    ports = site.graph.far_port[ports_of(site.graph, len(site.fabric) + prober)]
+    ports = ports[(site.graph.owner[ports] != fault["node"]) & ~np.isin(site.graph.owner[ports], evidence.lifeless)]
+    losses, tops = (logged := evidence.log.after(since))["loss"], _top_at(logged, ENTERING)
+    is_like = (losses["prober"] == prober) & (losses["nic"] >= 0) & (losses["flags"] & UNMARKED == 0)
+    lost = losses["probes"] @ (is_like & np.isin(tops, site.graph.owner[ports]))
+    rate = evidence.places.summed_rates(evidence.places.of_port[ports, 0] + ENTERING, PROBES, now, pinned=False).sum()
+    return bool(min(now - since, SILENT_S) * rate * fault["rate"] > RIVAL_ODDS + WIDE_MARGIN * lost)
 
 
 def _top_at(rows: np.ndarray, stage: int) -> np.ndarray:

@@ -426,6 +426,10 @@ class Streams:
         # By the other top switches too.
         if rival >= switches and (is_far_end or len(domain_at(self._site.fabric, rival).probers) == 1):
             streams.append(self.aimed(rival, Aim(BOUNCE, aim.cell | PINNED), rate, run))
+        if rival >= switches and graph.level[node] == 0 and self._is_tor(node) and not aim.cell & PINNED:
+            # No switch above a bare rail copies what it is sent, and a prober's firewall may spare loopbacks.
+            rails = [rail for rail in graph.peer[ports_of(graph, rival, LOWER)].tolist() if rail != node]
+            streams += [Stream(ROUTED, self._tor_below(rail), rate / len(rails), aim.cell, run) for rail in rails]
         if aim.side != NONE and aim.port == NONE:
             lower = node if aim.side == UPPER else int(self._random.choice(graph.peer[ports_of(graph, node, LOWER)]))
             # Once it has lost enough, only controls add to its odds. A zigzag is as good as several of these.

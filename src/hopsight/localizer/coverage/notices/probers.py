@@ -63,6 +63,8 @@ class Probers:
         if self._do_all_lose(np.flatnonzero(domain.has_switch & (fabric.level == 0)), now):
             is_losing = bounced.sum(axis=1) >= bounced.sum(axis=1).max() / TIMES_THE_OTHERS
             self.alone_at[nodes[is_losing & np.isin(domain.probers, [*baselines])]] = now
+        stopped = [node for node in self._evidence.lifeless if node >= fabric.first_tor and domain.has_switch[node]]
+        may_be_alike = fabric.level[stopped].all()  # a bare rail that has stopped is paged for itself
         for node, lost in zip(nodes.tolist(), bounced, strict=True):
             excess = np.sort(lost - TIMES_THE_OTHERS * (bounced.sum(axis=0) - lost) / max(len(bounced) - 1, 1))
             if (trial := self._trials.get(node)) and self._is_alone_in_losing(trial, lost, now):
@@ -85,7 +87,7 @@ class Probers:
             elif (top := self._only_top.get(node, NONE)) != NONE and self._loses_before(top, node - len(fabric)):
                 text = WITH_ITS_SWITCH.format(fabric.names[top])
                 yield Finding("prober_loss", node, text)
-            elif self.alone_at[node] == now:
+            elif self.alone_at[node] == now and may_be_alike:
                 yield Finding("prober_loss", node, ON_ALL_LINKS)
 
     def _only_lossy_link(self, prober: int, bounced: np.ndarray) -> int:
