@@ -343,6 +343,7 @@ A second person read those of `test_containerlab`, `test_gear`, `test_unprobed`,
 | `test_containerlab`, a prober with no path to a plane | a prober on each plane is now valid. The same refusal is demanded of a prober that shares one plane and lacks the other |
 | `test_gear`, a lab that is no Clos | one switch with a host is now a bare rail. The same refusal is demanded of a prober on the only rack, below a spine |
 | `test_unprobed` and `test_host`, on `two-buildings.yaml` | scenarios and verdicts are unchanged. They now run on that topology as `c837807c` stored it, in which the links between the buildings are not probed |
+| `test_port_numbers` | its link between spines is now probed, so it must keep its place too. The same is demanded as before of a ToR's peer link, which is still not probed. Not yet read by a second person |
 | `checks/downtime.py`, `detection.py` | a fault's deadline starts afresh if all of its own fabric's probers were down, as it did if all probers were. `coverage.py` is stricter: such a fabric must not read healthy |
 | `checks/notices.py`, `either.py` | a side link that passes nothing is owed `unreachable`, as one with no host behind it is. A bare rail that is off may be paged as dead or off, as a ToR under the top is |
 | `test_notices`, a dead switch's losses that lack a copy | it sets the same share in a table that now has a row for each fabric |

@@ -37,3 +37,29 @@ Rates are planned for each domain. A fleet's mean leaves a shallow back end shor
 
 Links between border leaves, which are empty racks, were tried and taken out. Such a switch has no other port on its lower side, and the weighing divides by that number in several places.
 A ToR's peer link is still not probed. A fleet has thousands, each round would need a row for each, and a ToR's ways down and up stand for its own hosts in every test.
+
+## What was measured
+
+| drill, on real processes | faults paged, in seconds |
+| --- | --- |
+| `two-buildings`, three runs | the link in about 2 each time. The ToR in 5.5, 10.4 and 10.8, so two runs failed: [FLEET1](bugs/FLEET1.md) |
+| `front-and-back` | all three, the last in 4.0 |
+| `underlay` | both, the last in 1.5 |
+
+The campaigns ran from seed 83700101, before the last fixes for bare rails.
+
+| campaign | clean | the others |
+| --- | --- | --- |
+| `underlay` | 5 of 5 | |
+| `buildings` | 6 of 8 | 102 listed probes with a direction that no copy showed, which is mended, and was vague on a black hole. In 104, 11% of undisturbed switches were not `healthy` |
+| `back-ends` | 5 of 8 | 102 and 107 are [FLEET2](bugs/FLEET2.md), and 102 also missed 3.5% on a rail beside two dead ones. In 109, two undisturbed ToRs of the front end were not `healthy` |
+
+## With IPv6 and `mirror.limit`
+
+These were tried by someone who wrote neither. On a running cluster of two dual-stack buildings, 0.3% of IPv6 alone on a link between them was paged as "IPv6 only".
+`between`, `drain-check`, `impact` and `verify` were right before, during and after it. `verify` failed only the IPv6 class, and then passed.
+
+Twelve simulations each paged in time, with no false statement. They were the three fleets in IPv6 alone; on dual stack, with a dead rail or a fault of one family; and with limits of 1,000 to 20,000 on every mirror.
+
+`check` did not say that one IPv4-only prober turns IPv6 off in every fabric, and now does. Families are not chosen for each fabric. On EOS a limit counts for each family's session by itself.
+`preflight` and the importers were not tried with IPv6.

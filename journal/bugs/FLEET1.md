@@ -10,4 +10,5 @@ In 12 simulations the page took over 10 s in 5. With that building alone it did 
 
 **Cause.** Only routed probes meet such a fault, and `nic_cap` allows the rack 4,000 a second. The baseline kept 2,000 of those, and about 1,750 were marked. The page came at the 15th marked loss.
 
-**No fix was tried,** since it would change the probes of every small fabric. A suspect rack's baseline could give way to marked probes, which would about halve the time. A higher `nic_cap` should help too.
+**Tried.** With the baseline of such a rack cut to 1.05 times the promise's probes, 4 of 24 were still late, so that was not kept.
+A suspect rack's baseline could give way altogether, but `prober/caps.py` reserves room for its highest rate at all times. A higher `nic_cap` should help too.

@@ -172,6 +172,13 @@ def test_check_says_what_is_not_probed() -> None:
     assert "of one level: leaf1 to leaf2" in said and "warning" not in said
 
 
+def test_check_says_that_one_fabrics_prober_keeps_ipv6_from_all(tmp_path: Path) -> None:
+    text = (Path(__file__).parents[2] / "drills" / "topologies" / "fleets" / "two-buildings.yaml").read_text()
+    text = text.replace("10.0.0.2", '[10.0.0.2, "2001:db8::2"]').replace("[10.4.1.1]", '[10.4.1.1, "2001:db8:4::1"]')
+    (file := tmp_path / "topology.yaml").write_text(text)
+    assert "not tested: IPv6, in every fabric" in hopsight("check", file)
+
+
 def test_a_lab_that_is_no_clos_is_refused(tmp_path: Path) -> None:
     flat = {"nodes": {"a": {"kind": "ceos"}, "b": {"kind": "linux"}}, "links": [{"endpoints": ["a:eth1", "b:eth1"]}]}
     flat["nodes"] |= {"spine": {"kind": "ceos"}, "station": {"kind": "linux"}}

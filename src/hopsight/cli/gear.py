@@ -32,6 +32,7 @@ def check(
     running: Annotated[bool, typer.Option("--running", hidden=True)] = False,
 ) -> None:
     """Validate a topology, and with --config that the two suit each other. Lists every mistake, and then exits 2."""
+    from hopsight.plan.classes import unprobed_families
     from hopsight.topology.check import check_files
     from hopsight.topology.load import fabric_of
     from hopsight.topology.outline import Outline
@@ -62,7 +63,9 @@ def check(
     if not outline.is_top_known:
         print("  not known: whether the probers' switches are racks or borders, so some alerts count no servers.")
         print("    Give every switch a `tier` and a `pod`.")
-    for sentence in outline.untested:
+    where = ", in every fabric" * (len(outline.fabrics) > 1)
+    families = [f"IPv{it}{where}, since some prober has no such address" for it in unprobed_families(fabric)]
+    for sentence in (*outline.untested, *families):
         print(f"  not tested: {sentence}")
 
 
