@@ -1,5 +1,7 @@
 """Whether losses are placed at the suspect, and not on one of its links, at a neighbour or at its hosts."""
 
+import math
+
 import numpy as np
 
 from hopsight.cluster.messages import LARGE, PINNED, SLOW_HOST, SORTS
@@ -27,7 +29,7 @@ from hopsight.localizer.inference.last_uplink import (
     only_looped_uplink,
 )
 from hopsight.localizer.inference.look_alikes import may_be_hosts
-from hopsight.localizer.inference.neighbours import do_top_switches_lose_alike, has_twins
+from hopsight.localizer.inference.neighbours import beside_far_end, do_top_switches_lose_alike, has_twins
 from hopsight.localizer.inference.one_link import spares_other_ways
 from hopsight.localizer.inference.other_tops import spares_other_racks
 from hopsight.localizer.inference.own_links import lose_alike
@@ -43,10 +45,12 @@ from hopsight.localizer.tuning import (
     LARGE_SHARE,
     LEAST_EVENTS,
     LOUD,
+    PRECISE_ODDS,
     RECENT_S,
     RIVAL_ODDS,
     SILENT_S,
     SURE,
+    TINY_SHARE,
     WIDE_MARGIN,
 )
 from hopsight.topology.graph import BOUNCE, DOWN, NONE, UP, UPPER, WAYS, ports_of, side_of
@@ -128,7 +132,29 @@ def _lie_on_several_links(evidence: Evidence, weighing: Weighing, beside: np.nda
     step, has_third = -1 if fault["mode"] == EATEN else 1, np.count_nonzero(by_neighbour > LEAST_EVENTS) > 2
     if not is_spread or not _spares_few_links(evidence, weighing.own_hops[on_link], beside[on_link], step):
         return False
-    return bool(has_third or _are_far_ends_probed(evidence, weighing, weighing.sure_events * on_link, step))
+    if has_third:  # which would take a third fault
+        return True
+    ports = weighing.own_hops["ports"][:, link_stage(fault)]
+    main_ports = np.flatnonzero(np.bincount(ports + 1, likelier * on_link, 2)[1:] > LEAST_EVENTS / 2).tolist()
+    if len(main_ports) == 2 and _is_one_the_far_ends(evidence, weighing, main_ports):
+        return False
+    return _are_far_ends_probed(evidence, weighing, weighing.sure_events * on_link, step)
+
+
+def _is_one_the_far_ends(evidence: Evidence, weighing: Weighing, ports: list[int]) -> bool:
+    """Whether one of two links loses no more than its far end's other links do, while the second's far end is clean.
+    A weighing gives the suspect a share of the first's quiet losses, which is then no sign of a fault on both."""
+    graph, fault, times = evidence.site.graph, weighing.fault, weighing.rows["at"]
+    if fault["rate"] > LOUD or graph.peer[ports].max() >= len(evidence.site.fabric):
+        return False
+    logged, links = evidence.log.after(times[0]), evidence.links.table
+    counts = (beside_far_end(graph, links, fault, port, logged, float(times[-1]), 0.0)[:3] for port in ports)
+    (_, if_alike, stray), (here, expected, there) = sorted(counts, key=lambda each: each[2] / (each[1] + 1))
+    if not here or there < max(LEAST_EVENTS, expected / WIDE_MARGIN) or stray > 1 + TINY_SHARE * if_alike:
+        return False
+    share, seen = here / (here + expected + 1e-6), here / (here + there)
+    odds = here * math.log(seen / share) + there * math.log((1 - seen) / (1 - share))
+    return bool(seen < share or odds < PRECISE_ODDS)
 
 
 def _are_not_further_on(
