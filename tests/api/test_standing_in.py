@@ -82,6 +82,22 @@ def test_no_unconfirmed_page_goes_out_for_a_switch_in_maintenance(tmp_path):
         assert len(notifier._unconfirmed([], time.time())) == pages
 
 
+@pytest.mark.parametrize(
+    ("lent_at", "pages"),
+    [(range(60), 1), ([], 0), ([*range(5), *range(55, 60)], 0)],
+    ids=["the outage goes on", "it alone is cut off", "it slept until the next outage"],
+)
+def test_an_old_event_is_paged_only_if_no_node_can_have_ended_it(tmp_path, monkeypatch, lent_at, pages):
+    node, began_at = Node(tmp_path), time.monotonic()
+    assert node.ask(event=event(1))
+    for second in range(60):
+        monkeypatch.setattr(time, "monotonic", lambda second=second: began_at + second)
+        assert second not in lent_at or node.ask(stamp="stamp", last_batch=(MAX_BATCH, 9, ""))
+    peer = Alertmanager(url="http://127.0.0.1:1")
+    notifier = AlertmanagerNotifier("a", peer, Notify(), None, None, None, stand_in=node.stand_in)
+    assert len(notifier._unconfirmed([], time.time())) == pages
+
+
 @pytest.mark.cluster
 def test_two_nodes_hand_over_each_batch_and_event_once_and_so_does_an_old_disk(stores, tmp_path):
     """The ledger has lost the first two events of `lost`, as in a restore, and has a newer alert of `known`."""

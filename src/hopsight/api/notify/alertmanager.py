@@ -194,7 +194,8 @@ class AlertmanagerNotifier(Notifier):
         pages, posts = Pages(self._settings, alerts := self._stand_in.alerts(), held), []
         works = self._repairs.works if self._repairs else []  # a localizer that was cut off may not know of them
         worked_on = {work.switch for work in works if not work.peer}
-        claims = {(event.switch, event.seq) for event in events if event.state in CLAIMS}
+        current = (event for event in events if self._stand_in.is_current(event.switch))
+        claims = {(event.switch, event.seq) for event in current if event.state in CLAIMS}
         for alert in (alert for switch in {switch for switch, _ in claims} for alert in alerts.alerts_of(switch)):
             is_new = (alert.raised.switch, alert.raised.seq) in claims and worked_on.isdisjoint(alert.raised.ends)
             if is_new and not (self._repairs and self._repairs.is_held_back(alert, alerts)):

@@ -26,6 +26,7 @@ from hopsight.ledger.client import Ledger, LedgerUnavailable
 HAND_OVER_S = 0.25  # chosen: between two groups of batches, so that the analyzers can seal each before it is given up
 MOST_EVENTS = 20_000  # chosen: more than an alert for each switch of a large fleet
 LENDING_S = 3.0  # derived: a prober borrows twice a second, and waits 2 s for the ledger after a refusal
+FRESH_S = 10.0  # derived: no alert gets its all-clear so soon after an event
 
 log = structlog.get_logger()
 
@@ -37,6 +38,7 @@ class StandIn:
         self._apis, self._ledger, self._tracker = sorted(config.apis), ledger, tracker
         self._log = StandInLog(config.state_dir / node / "without-the-ledger")
         self._changes, self._changed_at, self._lent_at = 0, -math.inf, -math.inf
+        self._lending_since, self._taken_at = -math.inf, dict[str, float]()  # without a break; each switch's last event
         self._overlay: tuple[AlertState, int, AlertState] | None = None  # on which, and of how many events
         self._lock, self._stopped = threading.RLock(), threading.Event()
 
@@ -65,6 +67,12 @@ class StandIn:
     @property
     def is_lending(self) -> bool:
         return time.monotonic() < self._lent_at + LENDING_S
+
+    def is_current(self, switch: str) -> bool:
+        """Whether the ledger cannot have ended that switch's unconfirmed alert, unknown to this node: its last event is
+        fresh, or every api node has been without the ledger since it was."""
+        fresh_until = self._taken_at.get(switch, -math.inf) + FRESH_S
+        return (self._lending_since if self.is_lending else time.monotonic()) < fresh_until
 
     def alerts(self) -> AlertState:
         """As this node last read them, and then the unconfirmed events."""
@@ -120,10 +128,12 @@ class StandIn:
         """A page goes out even if this disk is full: the other nodes keep it too."""
         if asked.last_batch:
             self._log.add(Entry(last_batch=asked.last_batch))
+            self._lending_since = self._lending_since if self.is_lending else time.monotonic()
             self._lent_at = time.monotonic()
         if not asked.event or asked.event in self._log.events[-1:]:
             return True
         if is_new := len(self._log.events) < MOST_EVENTS and _follows(asked.event, self.alerts()):
+            self._taken_at[asked.event.switch] = time.monotonic()
             with suppress(OSError):
                 self._log.add(Entry(event=asked.event))
         return is_new
