@@ -312,7 +312,10 @@ and nothing else wrote to that store. The set-up now demands that just that main
 
 ## Webhooks as one ordered queue for each switch, and one full disk
 
-Not yet read by a second person. These follow [a change of design](webhook-queues.md): an event that fails is no longer set aside.
+These follow [a change of design](webhook-queues.md): an event that fails is no longer set aside.
+A second person read the changes to `test_awkward_receivers`, `test_refused_switch` and `test_lost_pages`. Each removed test needs overtaking, and the replacement is stricter for other switches.
+The set is weaker for the failing event's own switch, as the design intends. One change was not listed: the harness no longer asserts that `history.*` comes once and only after the alert's end, so one test of an old record is all that covers it.
+The same person read the audit's change for unconfirmed pages, below, and found it right.
 
 | test | change |
 | --- | --- |

@@ -57,3 +57,21 @@ Such a firing now has a `note`, and counts only the losses from before it was de
 - If the ledger had taken an event of a switch in its last half second that no api node had read, that switch's unconfirmed events may be passed over. A fault that lasts is alerted again.
 - If a restore loses earlier events of the same switch, the unconfirmed ones get lower numbers, and Alertmanager a new page.
 - It has not been run on a large fleet. There the analyzers keep 20,000 seals each, and the older ones become unknown.
+
+## A check by someone who did not write it
+
+`tests/api/test_clients_without_the_ledger.py` records what a pager, a webhook, a follower of the feed and a reader of coverage get, on real processes with 16 switches and a busy machine.
+
+| promise | what failed meanwhile | result |
+| --- | --- | --- |
+| a fault pages in 10 s, and once | all stores, and all again as the batches were being handed over | held |
+| a maintenance and an exclusion hold; a refused `lift` stops nothing | the same | held |
+| no acknowledgement, no end of a maintenance, no event in a feed or webhook, and no `healthy` without a quorum | the same | held |
+| afterwards the follower and the webhook have each event once, in order | the same, and each case below | held |
+| each probe has one outcome, and no page is lost | all stores, both probers for good, and both api nodes, of which the first lost its disk | held |
+| no page is repeated | one api node was down or paused from one outage into the next | **broken:** it paged the old alert again, after its all-clear. Mended |
+
+**The mend.** A node pages an unconfirmed event only for 10 s, or for as long as it has since lent batches without a break. Each loan shows that no api node has the ledger, so none can have sent an all-clear.
+The cost is that a page which Alertmanager did not take in those 10 s waits for the ledger if probing has stopped too.
+
+Not checked here: the relay, a full or slow disk, a cut between some nodes only, and a large fleet.
