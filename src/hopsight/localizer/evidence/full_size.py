@@ -43,8 +43,9 @@ class Spell:
     def lost_towards(self, peer: int) -> float:
         return float(self.runs[LOST, self.peers == peer].sum())
 
-    def idle_peers(self, now: float) -> list[int]:
-        """Counts what has passed since the last call. Returns those that lack as many as have been lost."""
+    def idle_peers(self, now: float) -> dict[int, bool]:
+        """Counts what has passed since the last call. Returns the peers that have passed none of many full-size probes,
+        and for each whether about as many have been lost."""
         before = self._recent * math.exp((self._reviewed_at - now) / RECENT_S)
         self._recent, self._reviewed_at = self._count(now), now
         small, large = (self._recent - before).clip(0)
@@ -53,7 +54,8 @@ class Spell:
         self.runs[:, large > SMALL_SHARE] = 0
         lost, by_others, small, small_by_others = self.runs
         due = by_others * small / (small_by_others + 1)
-        return list(self.peers[(np.minimum(due, small) > ALERT_ODDS) & (due / 2 < lost) & (lost < 2 * due)].tolist())
+        is_idle, is_its_share = np.minimum(due, small) > ALERT_ODDS, (due / 2 < lost) & (lost < 2 * due)
+        return dict(zip(self.peers[is_idle].tolist(), is_its_share[is_idle].tolist(), strict=True))
 
 
 class FullSizeLosses:
@@ -109,12 +111,14 @@ class FullSizeLosses:
                 if now - spell.lost_at > SILENT_S:
                     del spells[key]
                     continue
-                idle = spell.idle_peers(now)
+                idle = [*(is_its_share := spell.idle_peers(now))]
                 if spells is self._of_nodes:
                     of_layer = self._spells(key, now)[0]
                     idle = [peer for peer in idle if of_layer.lost_towards(peer) < spell.lost_towards(peer) / 2]
                 found, *others = idle or [NONE]
-                is_shown = found != NONE and not others and self._passes_loopbacks(found, spell.since)
+                # A second idle peer may only be unable to copy such probes. The counts are too rough to say which.
+                is_shown = found != NONE and not others and is_its_share[found]
+                is_shown = is_shown and self._passes_loopbacks(found, spell.since)
                 is_shown = is_shown and (spells is self._of_nodes or self._is_lost_from_all_above(found, now))
                 spell.taker = found if is_shown else NONE
 
@@ -133,6 +137,10 @@ class FullSizeLosses:
         graph = self._places.graph
         links = self._known.links[graph.far_port[ports_of(graph, node, UPPER)]]
         return bool(links["passed_at"].max() > since > links["dead_at"].max())
+
+    def takers(self) -> list[int]:
+        """The switches that have been shown to take the full-size probes of a whole layer."""
+        return [spell.taker for spell in self._of_layers.values() if spell.taker != NONE]
 
     def in_doubt(self, now: float) -> Iterator[int]:
         """The switches that may be taking many, for all that is known."""

@@ -244,6 +244,9 @@ class Trials(dict[int, Trial]):
         for node in (*np.flatnonzero(self._evidence.is_missed).tolist(), *silent):
             if not explained[node]:
                 self._suspect(node, Aim(DOWN, 0), now)
+        for node in self._evidence.full_size.takers():  # no unmarked loss has it on its path, for the screen to see
+            if not explained[node] and now - self._cleared_at[node, LOUDER] > ACTIVE_S:
+                self._suspect(node, Aim(DOWN, LARGE), now)
         for trial in [trial for trial in self.values() if needs_far_end(self._evidence, trial)]:
             if (far_port := int(graph.far_port[trial.aim.port])) != NONE and not explained[graph.owner[far_port]]:
                 way = BOUNCE if side_of(graph, far_port) == UPPER else DOWN
