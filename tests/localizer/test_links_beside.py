@@ -4,12 +4,13 @@ import pytest
 
 from hopsight.base.records import Wait
 from hopsight.localizer.events import Events
+from hopsight.localizer.evidence.known import on_port
 from hopsight.localizer.evidence.places import BY_ALL, ENTERING, LEAVING
 from hopsight.localizer.experiment.standing import weigh_in_place
 from hopsight.localizer.inference.beside import may_be_wider
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.proof import check
-from hopsight.localizer.inference.several_links import narrowed, one_link_of
+from hopsight.localizer.inference.several_links import one_link_of
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.inference.work import allowance
 from hopsight.localizer.search.followed import Followed
@@ -26,7 +27,7 @@ def test_the_whole_switch_is_listed_as_a_cause_until_another_link_is_spared(benc
     bench.probe(bench.to_hosts("tor-3-[0-2]"), 0.5)
     known, graph = bench.evidence.known, bench.site.graph
     port = next(at for at in ports_of(graph, bench.number[TOR]) if graph.peer[at] == bench.number["leaf-3-0"])
-    link = narrowed(known, bench.verdict(TOR).fault, port, ENTERING)
+    link = on_port(known.places, bench.verdict(TOR).fault, port, ENTERING)
     proof = check(bench.evidence, weigh(known, link, bench.rows_near(TOR)), bench.now)
     event = Events(bench.evidence).of(proof, Aim(DOWN, 0), bench.now)
     assert (event.peer, event.may_be_whole_switch) == ("leaf-3-0", not is_other_probed)
@@ -100,7 +101,7 @@ def test_a_chip_gives_way_to_one_of_its_links_only_once_the_others_are_spared(be
     evidence.history.counted_since[node] = bench.now
     bench.probe(bench.loopbacks("spine-0-*") if is_mended else bench.loopbacks(SPINE, leaves[0]), 11, 12_000)
     link = best_weighing(evidence.known, node, bench.rows_near(SPINE, first_row))
-    link = weigh(evidence.known, narrowed(evidence.known, link.fault, ports[0], ENTERING), link.rows)
+    link = weigh(evidence.known, on_port(evidence.known.places, link.fault, ports[0], ENTERING), link.rows)
     kept = place_kept(bench, chip, link, first_row)
     assert kept is None if is_mended else kept.fault["place"] == chip.fault["place"]
 
@@ -113,7 +114,7 @@ def test_what_a_known_bad_link_takes_is_not_put_on_the_link_by_which_it_came_in(
     bench.probe([route for route in routes if has_own_loss or TOR not in route or SPINE in route], 1, rate=96_000)
     entering = bench.verdict(leaf).fault
     uplink = port_towards.py_func(bench.site.graph, bench.number[leaf], UPPER, bench.number[SPINE])
-    evidence.known.set(bench.number[leaf], narrowed(evidence.known, entering, uplink, LEAVING))
+    evidence.known.set(bench.number[leaf], on_port(evidence.known.places, entering, uplink, LEAVING))
     assert (bench.verdict(leaf) is Wait.link) != has_own_loss
 
 
@@ -123,7 +124,7 @@ def test_a_far_ends_quiet_fault_does_not_hide_that_its_link_loses_as_much(bench,
     bench.drop(TOR, 0.05, behind=behind)
     bench.probe(bench.to_hosts(TOR))
     port = port_towards(bench.site.graph, bench.number[TOR], UPPER, bench.number["leaf-3-0"])
-    link = narrowed(known, bench.verdict(TOR).fault, port, ENTERING)
+    link = on_port(known.places, bench.verdict(TOR).fault, port, ENTERING)
     known.faults["rate"][leaf] = 0.001
     assert may_be_wider(bench.evidence, link, bench.now) == (behind == "leaf-*")
 

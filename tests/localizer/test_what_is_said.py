@@ -8,6 +8,7 @@ from hopsight.base.records import AlertEvent
 from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.alerting import DOWN_S
 from hopsight.localizer.events import Events
+from hopsight.localizer.evidence.known import on_port
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.places import BY_SIDE, ENTERING, LEAVING, SIDE
@@ -15,7 +16,6 @@ from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
 from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.proof import Proof
-from hopsight.localizer.inference.several_links import narrowed
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import RECENT_S
 from hopsight.plan.rounds import Plan
@@ -178,7 +178,7 @@ def test_east_west_probes_alone_show_no_direction_on_a_link(bench) -> None:
     bench.drop("leaf-1-1", 0.01, behind="tor-1-1", ahead="tor-*")
     bench.probe(across + bench.loopbacks("tor-1-*"))
     fitted = best_weighing(bench.evidence.known, bench.number["leaf-1-1"], bench.rows_near("leaf-1-1")).fault
-    link = narrowed(bench.evidence.known, fitted, port_to(bench, "leaf-1-1", "tor-1-1"), ENTERING)
+    link = on_port(bench.evidence.known.places, fitted, port_to(bench, "leaf-1-1", "tor-1-1"), ENTERING)
     assert Findings(bench.evidence, link, bench.now).fields()["direction"] == "any"
     bench.drop("leaf-1-1", 0.01, behind="tor-1-1", ahead="spine-*")
     bench.probe(ways)

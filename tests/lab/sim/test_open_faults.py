@@ -76,3 +76,13 @@ def test_a_loud_link_is_listed_beside_an_earlier_black_hole_and_pages() -> None:
     told = [event for _, event in run.ledger.alerts if event.switch == TOR]
     assert all(None in [part.peer for part in event.all_parts] for event in told), "the black hole has left the alert"
     assert [[part.peer for part in event.parts] for event in told if event.grew] == [[None, "leaf-0-0"]]
+
+
+def test_a_leafs_other_uplink_is_listed_though_loopbacks_go_round_the_first() -> None:
+    first = {"at": 0, "kind": "loss", "switch": "leaf-0-0", "peer": "spine-0-0", "rate": 0.02}
+    run = simulation(
+        83300022, 10, first, first | {"at": 6, "peer": "spine-0-1", "rate": 0.01}, pods=2, spines_per_plane=2
+    )
+    run.run(until=10)
+    alert = run.ledger.latest_alerts()["leaf-0-0"]
+    assert ({part.peer for part in alert.all_parts}, alert.page) == ({"spine-0-0", "spine-0-1"}, 2)

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import changed
 from hopsight.localizer.evidence.losses import take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
 from hopsight.localizer.experiment.findings import Findings
@@ -29,8 +30,7 @@ def weigh_in_place(
     is_settled = part["slot"] >= BY_CHIP and (first.proof is None or part["precise"] > PRECISE_ODDS)
     if not is_settled or QUEUE in (part["pattern"], fit["pattern"]) or fit["mode"] != part["mode"]:
         return None
-    hops = best.rows["path"][np.arange(len(best.rows)), best.hops]
-    is_on = np.isin(hops["ports"][:, part["slot"] & 1], ports_of_part(known.places, part))
+    is_on = np.isin(best.own_hops["ports"][:, part["slot"] & 1], ports_of_part(known.places, part))
     if fit["slot"] & ~1 < part["slot"] & ~1 and (fit["slot"] < BY_CHIP or part["slot"] >= BY_PORT):
         stands = _has_only_strays(evidence, faults, best, is_on) and not Findings(evidence, part, now).loses_beside
     elif part["slot"] < BY_PORT <= fit["slot"] and is_on.all() and (first.took_several_links or first.proof is None):
@@ -39,22 +39,16 @@ def weigh_in_place(
         return None
     if not stands:
         return None
-    fault, is_kept = np.array([fit])[0], np.ones(len(rows), bool)
-    fault["place"], fault["slot"], fault["port"], fault["precise"] = (
-        part["place"],
-        part["slot"],
-        part["port"],
-        RIVAL_ODDS,
-    )
+    fault = changed(fit, place=part["place"], slot=part["slot"], port=part["port"], precise=RIVAL_ODDS)
     lost = sum(size_of.py_func(loss, fit["pattern"]) for loss in best.rows["loss"][is_on])
-    fault["rate"] = min(lost / max(probed_by(known.places, fault), 1), 1)
+    fault["rate"], is_kept = min(lost / max(probed_by(known.places, fault), 1), 1), np.ones(len(rows), bool)
     is_kept[best.numbers[~is_on & (best.shares > 0.5)]] = False
     return weigh(known, fault, take(rows, is_kept), work)
 
 
 def _has_only_strays(evidence: Evidence, faults: Sequence[Followed], best: Weighing, is_on: np.ndarray) -> bool:
     """Whether hardly any of a wider fit's losses are surely away from the parts that are known to be faulty."""
-    events, is_away = best.rows["loss"]["events"] * best.shares, np.ones(len(best.rows), bool)
+    events, is_away = best.own_events, np.ones(len(best.rows), bool)
     for followed in faults:
         if followed is faults[0] or followed.is_part:
             is_away &= ~may_be_there(evidence.places, followed.fault, best.rows)

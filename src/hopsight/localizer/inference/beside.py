@@ -6,12 +6,13 @@ from enum import Enum
 import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import on_port
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
 from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, PROBES
 from hopsight.localizer.experiment.table import shared_stage
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
-from hopsight.localizer.inference.several_links import narrowed, ports_beside, shows_loss
+from hopsight.localizer.inference.several_links import ports_beside, shows_loss
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, LEAST_EVENTS, PRECISE_ODDS, RIVAL_ODDS, WIDE_MARGIN
 from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import NONE, ports_of, side_of
@@ -41,7 +42,9 @@ def links_beside(evidence: Evidence, fault: np.void, now: float, beyond: float =
     is_losing = (events[:-1] > 1.5) & (WIDE_MARGIN * shares[:-1] > shares[-1])
     if is_losing.all() and events[:-1].sum() >= LEAST_EVENTS:
         return Beside.losing
-    spared = sum(probed_by(known.places, narrowed(known, fault, each, stage)) for each in ports[~is_losing].tolist())
+    spared = sum(
+        probed_by(known.places, on_port(known.places, fault, each, stage)) for each in ports[~is_losing].tolist()
+    )
     odds = min(fault["events"], ENOUGH) * math.log1p(spared / max(fault["probed"], 1))
     return Beside.spared if odds > PRECISE_ODDS else Beside.untested
 

@@ -5,14 +5,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.localizer.evidence.known import Known
+from hopsight.localizer.evidence.known import Known, changed, on_port
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
-from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, side_at
+from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, ENTERING, LEAVING, side_at
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.fit import probed_by
+from hopsight.localizer.inference.one_link import as_link
 from hopsight.localizer.inference.patterns import FLOWS, QUEUE
-from hopsight.localizer.inference.weigh import Weighing
+from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.tuning import ENOUGH, NARROW_COST, RIVAL_ODDS, TINY_SHARE
 from hopsight.topology.graph import NONE, Graph, ports_of, side_of
 from hopsight.topology.side_links import all_ports_of
@@ -45,8 +46,12 @@ def one_link_of(
     stages = (int(fault["slot"]) & 1,) if fault["slot"] >= BY_CHIP else (ENTERING, LEAVING)
     one_way = {stage: events * ~_lost_on_way_back(hops, events, stage) for stage in stages}
     split = max(_split(known, fault, hops, one_way[stage], stage, side) for stage in stages for side in (0, 1))
-    if split.odds < RIVAL_ODDS and has_stood and port != NONE:
-        split = _pair_of(known, wide, hops, port) or split
+    if split.odds < RIVAL_ODDS and has_stood and port != NONE and (pair := _pair_of(known, wide, hops, port)):
+        split, other = pair, sum(pair.ports) - port
+        # Loopbacks go round a loud link, and then no fit tells the other from their whole side.
+        if wide.own_events @ (hops["ports"][:, pair.stage] == other) > ENOUGH / 2:
+            link = changed(as_link(known, wide, other, pair.stage), precise=RIVAL_ODDS)
+            return weigh(known, link, _without_other_links(wide, rows, other, pair.stage), work) or wide, False
     # While a link is followed, the switch's sound ones get too few probes to show that they are.
     has_company = port in split.ports and len(split.ports) > 1 and split.stray < 0.5
     if split.odds < RIVAL_ODDS and not has_company:
@@ -102,7 +107,9 @@ def _split(known: Known, fault: np.void, hops: np.ndarray, events: np.ndarray, s
         return none
     if len(bad) > 1 and np.array_equal(np.sort(ports[bad]), np.intersect1d(ports, ports_beside(graph, ports[bad[0]]))):
         return none  # no other link of their chip was spared
-    probed = np.array([probed_by(known.places, narrowed(known, fault, port, stage)) for port in ports.tolist()]).clip(1)
+    probed = np.array(
+        [probed_by(known.places, on_port(known.places, fault, port, stage)) for port in ports.tolist()]
+    ).clip(1)
     spared = min(probed.sum(), float(fault["probed"])) - probed[bad].sum()  # only those that the wide fault would hit
     if spared < 1 or (stray - 1) / spared > CLEAN_SHARE * (lost[bad] / probed[bad]).min():
         return none
@@ -142,9 +149,3 @@ def shows_loss(known: Known, ports: np.ndarray, beyond: float = 0.0) -> np.ndarr
     peers = known.places.graph.peer[ports]
     is_hidden = (peers < len(known.faults)) & (known.faults["rate"][peers.clip(max=len(known.faults) - 1)] > beyond)
     return np.asarray((known.links["state"][ports] == State.passing) & ~is_hidden)
-
-
-def narrowed(known: Known, fault: np.void, port: int, stage: int) -> np.void:
-    narrow = fault.copy()
-    narrow["slot"], narrow["port"], narrow["place"] = BY_PORT + stage, port, known.places.of_port[port, 0] + stage
-    return narrow
