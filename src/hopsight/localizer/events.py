@@ -83,6 +83,14 @@ def without_refuted_causes(event: AlertEvent) -> AlertEvent:
     return event.model_copy(update={"either": others, "congestion_ruled_out": True})
 
 
+def _share_of_runs(proof: Proof) -> float:
+    """What random loss has taken of the rest of each run that it hit. Its proof's rate may be far lower, if that count
+    began before the fault."""
+    losses = proof.rows["loss"]
+    shares = (losses["together"] - 1.0) / (losses["arrived"] - 1.0).clip(LEAST_EVENTS)
+    return float(np.median(shares)) * bool(proof.fault["pattern"] == RANDOM)
+
+
 class Events:
     def __init__(self, evidence: Evidence, edge: Edge | None = None) -> None:
         self._evidence, self._site, self._edge = evidence, evidence.site, edge or Edge(evidence.site)
@@ -125,7 +133,7 @@ class Events:
         """Its fault's table, which one pass may ask for several times."""
         key = proof.fault.tobytes(), now
         if not self._read or self._read[0] != key:
-            self._read = key, Findings(self._evidence, proof.fault, now)
+            self._read = key, Findings(self._evidence, proof.fault, now, _share_of_runs(proof))
         return self._read[1]
 
     def _link_or_switch(self, fault: np.void, findings: Findings) -> Either | None:

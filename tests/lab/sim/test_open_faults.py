@@ -86,3 +86,13 @@ def test_a_leafs_other_uplink_is_listed_though_loopbacks_go_round_the_first() ->
     run.run(until=10)
     alert = run.ledger.latest_alerts()["leaf-0-0"]
     assert ({part.peer for part in alert.all_parts}, alert.page) == ({"spine-0-0", "spine-0-1"}, 2)
+
+
+def test_a_third_link_is_not_listed_for_probes_that_came_in_by_the_second() -> None:
+    """Those that were to leave by the first bad link are not weighed, so the rest were all bound for one other."""
+    first = {"at": 0, "kind": "loss", "switch": "spine-0-0", "peer": "border-0", "rate": 0.01}
+    fabric = FABRIC | {"pods": 2, "spines_per_plane": 2, "hosts_per_tor": 6}
+    fields = {"seed": 83300111, "duration": 16, "fabric": fabric, "cluster": {"analyzers": 1}}
+    fields |= {"noise": {"loss": 2e-6, "mirror_loss": 0.01}, "events": [first, first | {"at": 5, "peer": "leaf-0-0"}]}
+    (run := Simulation(Scenario.model_validate(fields))).run(until=12)
+    assert {part.peer for part in run.ledger.latest_alerts()["spine-0-0"].all_parts} == {"border-0", "leaf-0-0"}

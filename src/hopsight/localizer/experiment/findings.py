@@ -76,13 +76,19 @@ class Finding(NamedTuple):
 
 
 class Findings:
-    def __init__(self, evidence: Evidence, fault: np.void, now: float) -> None:
+    def __init__(self, evidence: Evidence, fault: np.void, now: float, least_rate: float = 0.0) -> None:
+        """Its lost runs are read at `least_rate`, if that is above the fault's own."""
         self._graph, self._classes, self._fault = evidence.site.graph, [*evidence.site.probing.classes], fault
         self._flows, self._first_place = evidence.flows, int(evidence.places.first[fault["node"]])
-        self._whole, self._may_lack_losses = table_of(evidence, fault, now), _may_lack_losses(evidence, fault)
+        self._whole, self._may_lack_losses = (
+            table_of(evidence, fault, now, least_rate),
+            _may_lack_losses(evidence, fault),
+        )
         self.has_other_ports = self._whole.has_other_ports
         self.rate = self.rate_since(-math.inf)
-        if self.rate and self.rate.loss.estimate > max(2 * fault["rate"], LOUD):  # chance then takes more of one run
+        if self.rate and self.rate.loss.estimate > max(
+            2 * fault["rate"], least_rate, LOUD
+        ):  # chance then takes more of one run
             self._whole = table_of(evidence, fault, now, self.rate.loss.estimate)
             self.rate = self.rate_since(-math.inf)
         # What was lost before the fault's first loss was another's, even if nothing shows that its rate then changed.

@@ -102,7 +102,7 @@ def may_be_on_more_links(evidence: Evidence, weighing: Weighing, now: float) -> 
     before = evidence.known.faults[node]
     if before["rate"] and before["port"] == NONE and links_beside(evidence, fault, now) is Beside.losing:
         return True  # the wider fault goes on
-    if _met_known_link(graph, before, weighing):
+    if any(_met_known_link(graph, link, weighing) for link in (before, *evidence.known.others[node])):
         return True
     return _may_be_either_end(graph, weighing) and evidence.links.is_unsettled(int(graph.peer[fault["port"]]))
 
