@@ -55,7 +55,7 @@ The code did not shrink: the list, its storing and the rule above take more line
 - **A wide proof beside an untold link.** That link's losses made the whole switch fit best. Refusing such proofs did not mend the test of three cables; asking two of them did.
   On 12 seeds before that change, 5 named the whole switch for some seconds, against 2 at `ebbdb235`. In three of the five the first proof was already wide, which the list does not touch.
 - **A link that was dropped and listed again.** When the whole switch's rate came within a factor of 4 of a listed link's, each update dropped the link and added it back: nine in 0.3 s, in one of 16 more runs with two faults. It is now dropped once.
-  In another of those, loss on a whole leaf was listed as its second uplink, and in a third a ToR's second fault was never proved beside a loud uplink. Neither is mended. None had a false all-clear, and all resolved within 43 s.
+  In another of those, loss on a whole leaf was listed as its second uplink, and in a third a ToR's second fault was never proved beside a loud uplink. Neither was mended then; see [standing-parts.md](standing-parts.md). None had a false all-clear, and all resolved within 43 s.
 - **LIFE3's first tracing was wrong.** The lost runs were in the log all along; the weighing had left them out.
 - **Following a black hole by the very flows that died** was not built. New flows meet it at the same share, so their passing shows the same. A black hole for one fixed address or port would need it.
 

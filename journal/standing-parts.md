@@ -21,6 +21,11 @@ At 12,000 switches about one rate in 300 had been many times too high ([REG4](bu
 | an east-west black hole said to go up (`cells:81000002`) | a spine's fault had ended two seconds before, and its losses were still in the table | a port is left out if its far end had a known fault in the table's span. Comparisons begin a second before the fault's first loss. A fault that was proved east-west alone is given no other direction |
 | an all-clear during 0.01% (`whisper:81000003`) | losses ended a clean spell only above the rate that is sought, which is never under 0.01% | or above half of the fault's own |
 | a paged black hole left its alert for a later link of 30%, with no page | the link's proof became the weighed fault, and the alert lists only links beside that | `fault_list.add_beside` keeps the first, and lists the link, which pages |
+| 1% on a leaf's second uplink, or on the whole leaf, stayed untold beside 2% on its first, in five runs of six | loopbacks go round a loud link, so the other link fitted no better than the whole side | with 20 losses it is weighed as that link, and listed as "this link or the whole switch" |
+| a third, sound link was listed | it was the way out for probes that the second had lost, and only the first was allowed for | every known link is |
+| 69% was first paged as 8.6% | the proof's count began before the fault, and at its rate the table set aside nearly all runs | a proof's own runs say how much each loses |
+| two or three bad cables were paged as their whole ToR | their counts plainly showed a few links, but the fit to what was left chose another of them, and after 40 losses the wide fit stood | that link is weighed as it is |
+| a neighbour read `partial` for 2 s | once the weighed link was mended, a listed one that went on explained nothing | it does while it loses |
 | a rate fell, and the next proof put it back | that proof read the whole table again | only probes from after the fall count |
 | 3 losses of 319 told as the rate, beside 5 of 13,133 | the worst of many kinds of probe, by chance | a kind is singled out only with eight losses, or three quarters of all |
 
@@ -42,6 +47,11 @@ The first three also decide whether a link can be *proved*: a fit of the whole s
 
 Choosing links is not what keeps them from being named. In the sweep every bad link that was alerted at all was named exactly. The 12 others had no alert, and 11 of those were a host's port.
 In the three that were replayed the hosts' replies and the mirrors were policed, and the ToR's trial spread its few probes over all its ports: one loss in 10 s. Aiming at the NIC that `notices/ports.py` suspects was not tried.
+
+Where a side has two links and the first is bad, a later fault of that whole side is listed as the second link or the whole switch. Only a rise in the first link's own loss tells the two apart.
+The analyzers' rows are a sample of each switch's losses, so that would take five seconds or more; it was not built.
+
+In 32 small runs on unused seeds, each with two faults on one switch, 30 passed the checks. One was that case, which `listed_links_true` then refused, and the other the third link above.
 
 A black hole is still followed by new flows, and not by those that it lost.
 

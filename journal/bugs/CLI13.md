@@ -18,3 +18,4 @@
 
 **Two more causes are mended.** The screen did suspect the ToR, but the link was proved again within half a second, which ended the suspicion. It now gets 3 s of the suspected probes.
 And the second fault's losses on the link were left out while its probes there were counted, so 0.2% read as 0.09% and never paged. The test passes, but that is partly luck: on three unused seeds 0.2% was in time once.
+What slows it is traced. The link's losses at the ends of runs count as a host's policer's, and its scattered ones count for nothing (`policers._count`). So the rack gets a false limit of about 3,000 replies a second, and the second fault loses one marked probe a second.

@@ -19,3 +19,5 @@ In one of them an update of the leaf's alert also listed three probes that the l
 **Cause.** For the first row, `growth.py` takes a listed cause that comes true for a correction ([SRCH3](SRCH3.md)), unless the loss is ten times as high. At `37749f4b` it paged for every such widening. The other rows were not traced.
 
 **Since details are [measured](../arms.md).** The whole switch stays listed as a cause until another link has been spared, also where a neighbour hides that link. Widening to it pages if the loss has tripled. The test's first seed now pages, after 9.6 s; in its second the wider fault is not told in time.
+
+**Now.** The test passes on all six seeds, five of them within 2.5 s and the first after 7.8 s. Which of that day's changes did it was not traced, so the known issue stays.

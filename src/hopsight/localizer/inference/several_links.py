@@ -50,8 +50,8 @@ def one_link_of(
         split, other = pair, sum(pair.ports) - port
         # Loopbacks go round a loud link, and then no fit tells the other from their whole side.
         if wide.own_events @ (hops["ports"][:, pair.stage] == other) > ENOUGH / 2:
-            link = changed(as_link(known, wide, other, pair.stage), precise=RIVAL_ODDS)
-            return weigh(known, link, _without_other_links(wide, rows, other, pair.stage), work) or wide, False
+            rows = _without_other_links(wide, rows, other, pair.stage)
+            return _weigh_link(known, wide, rows, work, other, pair.stage) or wide, False
     # While a link is followed, the switch's sound ones get too few probes to show that they are.
     has_company = port in split.ports and len(split.ports) > 1 and split.stray < 0.5
     if split.odds < RIVAL_ODDS and not has_company:
@@ -59,7 +59,15 @@ def one_link_of(
     port = port if port in split.ports else split.ports[0]
     rows = _without_other_links(wide, rows, port, split.stage)
     found = best_weighing(known, int(fault["node"]), rows, work=work) if len(rows) else None
+    if found and found.fault["port"] != port and len(split.ports) > 1:  # what is left of another's losses fits best
+        found = _weigh_link(known, wide, rows, work, port, split.stage)
     return (found, False) if found and found.fault["port"] == port else (wide, bool(fault["events"] < ENOUGH))
+
+
+def _weigh_link(
+    known: Known, wide: Weighing, rows: np.ndarray, work: np.ndarray, port: int, stage: int
+) -> Weighing | None:
+    return weigh(known, changed(as_link(known, wide, port, stage), precise=RIVAL_ODDS), rows, work)
 
 
 def loses_beside(known: Known, rows: np.ndarray, fault: np.void) -> bool:

@@ -309,7 +309,7 @@ class Following:
             self._trials.count_afresh(trial, now)
 
     def follow(self, trial: Trial, now: float) -> None:
-        evidence, known = self._evidence, self._evidence.known
+        evidence = self._evidence
         if turn_to_what_goes_on(trial, now):
             self._trials.count_afresh(trial, now)
         if self._is_out_of_sight(trial, now):
@@ -325,10 +325,7 @@ class Following:
             evidence.policers.forget_refusal(trial.node, trial.lost_at + 2 * ACTIVE_S, now)
         # A neighbour's new fault on their link would seem to be this one's return, and be hidden by it.
         trial.needs_proof |= first.spell.seconds > 2 * ACTIVE_S and not trial.is_active(now)
-        explains, explained = trial.is_active(now) and not trial.needs_proof, bool(known.faults[trial.node]["rate"])
-        if explains != explained or (explains and len(trial.faults) > 1):
-            known.set(trial.node, trial.main_fault if explains else None, trial.further_links)
-            self._trials.changes += explains and not explained
+        self._explain_losses(trial, now)
         is_clean = first.count.odds < -CLEAR_ODDS
         if trial.stage is Stage.proved and (is_clean or now - trial.staged_at > 2 * ACTIVE_S):
             self._screen.clear(trial.node, LOUDER)
@@ -337,6 +334,18 @@ class Following:
         longest_s = ACTIVE_S * SOUGHT[LOUDER] / min(SOUGHT[LOUDER], first.fault["rate"])
         if is_clean or now - max(trial.lost_at, trial.began_at) > longest_s or has_enough(evidence, trial, now):
             self._trials.count_afresh(trial, now)
+
+    def _explain_losses(self, trial: Trial, now: float) -> None:
+        """Lets those of its faults that go on explain what other switches seem to lose."""
+        known, main = self._evidence.known, trial.main_fault
+        faults = [main, *trial.further_links] if main is not None else []
+        if trial.needs_proof or not trial.is_active(now):
+            losing = [link.fault for link in trial.links.values() if now - link.recurred_at < SILENT_S]
+            faults = sorted(losing, key=lambda fault: -fault["rate"])
+        explained = bool(known.faults[trial.node]["rate"])
+        if bool(faults) != explained or (faults and len(trial.faults) > 1):
+            known.set(trial.node, faults[0] if faults else None, faults[1:])
+            self._trials.changes += bool(faults) and not explained
 
     def _is_out_of_sight(self, trial: Trial, now: float) -> bool:
         """Whether no probe that is counted at the switch could show a fault of it."""
