@@ -19,7 +19,7 @@ from hopsight.cluster.messages import CROSSING, SORTS, TALLIES, Evidence, Mirror
 from hopsight.plan.rounds import REPEAT, SWITCHES, Plan, join
 from hopsight.plan.site import Site
 from hopsight.topology.folding import Folding, foldings_of
-from hopsight.topology.graph import LOWER, NONE, Graph, port_towards, side_of
+from hopsight.topology.graph import LOWER, NONE, Graph, is_sideways, port_towards, side_of
 
 # A run's audience is a cell's number, for that cell and all those above the pods; or one of these.
 ON_ITS_PATH = -1  # the repeat of a loopback, for each cell that it visited
@@ -157,10 +157,11 @@ def _by_cell_on_path(cell_of, cells, losses):
 
 @inner
 def _port_in_cell(tables, port):
+    """NONE for a link within one level that the cell's fabric lacks."""
     fleet, graph = tables.fleet, tables.graph
     owner, peer = signed(fleet.owner[port]), signed(fleet.peer[port])
     node = signed(tables.node_of[owner])
-    if tables.owned[node]:
+    if tables.owned[node] and not is_sideways(fleet, port):
         return graph.sides[2 * node] + port - fleet.sides[2 * owner]
     if peer >= len(tables.node_of):
         return signed(graph.sides[2 * node + LOWER])
@@ -175,7 +176,8 @@ def _crossing_in_cell(tables, sorts, key):
     node = signed(tables.node_of[fleet.owner[port] if port < len(fleet.peer) else port - len(fleet.peer)])
     if port < len(fleet.peer):
         if tables.by_port[node]:
-            return (4 * _port_in_cell(tables, port) + way) * sorts + sort
+            own = _port_in_cell(tables, port)
+            return signed(NONE) if own == NONE else (4 * own + way) * sorts + sort
         if way & 2:
             return signed(NONE)
         way += 2 * side_of(fleet, port)
@@ -213,6 +215,7 @@ def _fold_counts(tables, sorts, crossings, looped, tallies):
     for tally in tallies:
         node, what = divmod(signed(tally["key"]), TALLIES)
         tally["key"] = tables.node_of[node] * TALLIES + what
-    if tables.is_upper:  # in a cell of pods, too few keys coincide to be worth it
+    # In a cell of pods too few keys coincide to be worth it, and none is NONE without side links.
+    if tables.is_upper or is_sideways(tables.fleet, len(tables.fleet.peer) - 1):
         crossings, ports = _summed(crossings), _summed(ports)
     return crossings, ports["key"].copy(), _summed(tallies)

@@ -21,6 +21,7 @@ from hopsight.localizer.watch import Watch
 from hopsight.plan.rounds import BOOST, NICS, RACKS, SWITCHES, Avoided, Routing, join, pick
 from hopsight.plan.site import Site
 from hopsight.topology.cells import Cells
+from hopsight.topology.domains import domains_of
 from hopsight.topology.folding import Folding
 from hopsight.topology.graph import NONE, UPPER, build_graph
 from hopsight.topology.scope import Scope
@@ -153,7 +154,8 @@ class CellEdge(Edge):
         return self._paths.host(loss)
 
     def orders(self, orders: Orders, now: float) -> dict[str, Orders]:
-        """Only the probers of its racks send its probes. While some racks have none, any may be taking them over."""
+        """Only the probers of its racks send its probes. While some racks have none, any may be taking them over.
+        Among several fabrics, loopbacks are shared by all that can send them, and some are for another building."""
         owned_racks = self._folding.owned[self._site.fabric.first_tor : len(self._site.fabric)]
         limits = ((rack, rate) for rack, rate in orders.limited_racks if owned_racks[rack])
         each = 1.0 * orders.streams["run"] * (orders.streams["purpose"] != BOOST)
@@ -167,7 +169,7 @@ class CellEdge(Edge):
         )
         baselines = self._watch.evidence.baselines.fresh(now)
         racks = {name: len(baselines[name].racks) for name in orders.probers if name in baselines}
-        if not 0 < np.count_nonzero(owned_racks) <= sum(racks.values()):
+        if not 0 < np.count_nonzero(owned_racks) <= sum(racks.values()) or len(domains_of(self._folding.fleet)) > 1:
             racks = {}
         found = {name: orders for name in orders.probers if racks.get(name) != 0}
         if orders.avoided != self._reminded[0] or now >= self._reminded[1] + REMINDER_S:

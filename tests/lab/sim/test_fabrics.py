@@ -64,6 +64,18 @@ def test_every_fabric_is_healthy_when_quiet() -> None:
     assert any("only loopbacks test the fabric" in caveat for caveat in reading.caveats)
 
 
+@pytest.mark.parametrize(
+    ("seed", "ends"), [(83700102, ("spine-0-0", "spine-0-2")), (83700104, ("leaf-1-0", "leaf-3-0"))]
+)
+def test_a_link_between_buildings_is_paged_where_its_ends_are_in_different_cells(seed: int, ends: tuple) -> None:
+    drawn = draw_scenario("buildings", seed)
+    fault = {"at": 1, "kind": "loss", "switch": ends[0], "peer": ends[1], "rate": 0.01, "stage": "egress"}
+    fields = {"seed": 1, "duration": 6, "fabric": drawn.fabric, "events": [fault], "probing": {"cell_size": 8}}
+    simulation = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1}}))
+    assert len({simulation.site.cells.of_switch[simulation.site.fabric.number[end]] for end in ends}) == 2
+    assert paged(simulation.run(until=6)) == [ends]
+
+
 def bare_rails(rails: int, probers: int) -> dict:
     own = {f"prober-{n}": f"10.0.0.{n + 1}" for n in range(probers)}
     hosts = {f"gpu{n}": [f"10.2.{rail}.{n + 1}" for rail in range(rails)] for n in range(4)}
