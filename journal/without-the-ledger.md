@@ -49,6 +49,9 @@ Each node then appends the events by the ledger's own compare-and-set, and passe
 **A wrong guess:** that the page's labels follow from the event alone. After a restore every later alert gets the label `after_lost_writes`, so two of three seeded runs paged twice.
 Such a firing now has a `note`, and counts only the losses from before it was decided. One seed then still paged twice: an api node that had restarted in the outage posted from its disk, without knowing of the earlier restore. Such a node now posts nothing.
 
+**Another:** that the analyzers would seal the opened batches before any is given up. On a starved machine 55% of an outage's outcomes became unknown: the batches counted as abandoned, which leaves 2.3 s, and the standby had dropped its seals as not needed.
+They now get the usual 5 s, and a standby keeps its seals for a minute after an outage.
+
 ## What is left
 
 - The simulator has no api nodes, so its campaigns still stop probing without a quorum. The seeded outages run on real processes, in `tests/api/test_without_the_ledger.py`.

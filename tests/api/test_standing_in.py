@@ -120,6 +120,7 @@ def test_two_nodes_hand_over_each_batch_and_event_once_and_so_does_an_old_disk(s
         return [batch for batch, _ in stores.ledger.open_batches()], alerts
 
     batches, alerts = hand_over(*nodes[:2])
+    assert not any(batch.abandoned for batch in stores.ledger.open_batches())
     assert batches == [first + number * MAX_BATCH for number in range(how_many)]
     ended = [(switch, *each) for switch in ("lost", "tor") for each in ((1, "firing"), (2, "resolved"))]
     assert alerts == [("known", 1, "firing"), *ended]

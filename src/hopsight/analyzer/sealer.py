@@ -26,6 +26,7 @@ class Sealer:
         self._waiting: deque[Seal] = deque()
         self._in_reserve: dict[int, tuple[float, Seal]] = {}
         self._refused: dict[int, tuple[float, Seal]] = {}  # their batches were sealed, or else are not yet open
+        self._unneeded: dict[int, tuple[float, Seal]] = {}  # the same for those in reserve
         self._now, self._failed_at = 0.0, -np.inf
         self._open_since: dict[int, float] = {}
         self._overdue: deque[tuple[float, int]] = deque()  # when each open batch is to be given up, soonest first
@@ -93,12 +94,15 @@ class Sealer:
 
     def _take_stock(self, asked_at: float, batches: list[OpenBatch], now: float) -> None:
         self._open_since = {batch: self._open_since.get(batch, now) for batch, _ in batches}
-        self._adopted &= self._open_since.keys()
+        self._adopted &= self._open_since.keys() | {seal.intent.batch for seal in self._waiting}
+        self._unneeded = {batch: kept for batch, kept in self._unneeded.items() if now < kept[0] + UNOPENED_S}
         for batch, (due, seal) in list(self._in_reserve.items()):
             if due <= asked_at:
                 del self._in_reserve[batch]
                 if batch in self._open_since:
                     self.seal(seal)
+                elif now < self._failed_at + UNOPENED_S and len(self._unneeded) < MOST_WAITING:
+                    self._unneeded[batch] = now, seal
         for batch, (refused_at, seal) in list(self._refused.items()):
             is_open = batch in self._open_since and asked_at > refused_at
             if is_open or now > refused_at + UNOPENED_S:
@@ -115,6 +119,8 @@ class Sealer:
     def _give_up(self, batch: int) -> None:
         if batch in self._in_reserve:
             self.seal(self._in_reserve.pop(batch)[1])
+        elif batch in self._unneeded:
+            self.seal(self._unneeded.pop(batch)[1])
         elif batch not in self._adopted:
             self._adopted.add(batch)
             self._reading += 1

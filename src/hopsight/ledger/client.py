@@ -28,7 +28,7 @@ from hopsight.base.records import (
     epoch_of,
 )
 from hopsight.base.repairs import DelayReport, Verification
-from hopsight.ledger import codec, controls, epochs, keys
+from hopsight.ledger import codec, controls, epochs, keys, lent
 from hopsight.ledger.etcd.calls import (
     Choice,
     Etcd,
@@ -189,6 +189,7 @@ class Ledger:
         intents, fences = self.etcd.read(get_under(keys.OPEN, keys_only=True), get_under(keys.FENCE, keys_only=True))
         epochs = {keys.number_in(fence.key) for fence in fences}
         batches = [keys.number_in(intent.key) for intent in intents]
+        epochs |= lent.among(self.etcd, set(map(epoch_of, batches)) - epochs)  # whose analyzers have seals waiting
         return [OpenBatch(batch, abandoned=epoch_of(batch) not in epochs) for batch in batches]
 
     def read_intent(self, batch: int) -> Intent | None:

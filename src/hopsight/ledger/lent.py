@@ -25,6 +25,13 @@ def reserve_epoch(etcd: Etcd, least: int) -> int:
             return epoch
 
 
+def among(etcd: Etcd, unfenced: set[int]) -> set[int]:
+    """Those of the epochs in which batches were lent. Raises LedgerUnavailable."""
+    some = sorted(unfenced)[:MAX_TXN_OPS]
+    marks = etcd.read(*(get(keys.numbered(keys.LENT, epoch)) for epoch in some)) if some else []
+    return {epoch for epoch, mark in zip(some, marks, strict=True) if mark}
+
+
 def open_some(etcd: Etcd, last: Intent) -> bool:
     """Opens the next of the batches up to that one. Returns whether none is left. Raises LedgerUnavailable."""
     key = keys.numbered(keys.LENT, epoch := epoch_of(last.batch))
