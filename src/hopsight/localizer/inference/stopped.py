@@ -152,9 +152,12 @@ def were_bound_for_the_dead(evidence: Evidence, weighing: Weighing) -> np.ndarra
     peers, into = ahead["node"], graph.peer[evidence.links.having(State.dead)]
     was_dead = sent_by < evidence.lifeless_at[peers] + RECENT_S
     was_dead |= np.isin(peers, into) & (evidence.mirrors.passed_at[peers] < sent_by)  # its other links may be untried
-    if fault["port"] != NONE:  # an alert for a link names its far end, but a ToR that has stopped gets its own
-        is_tor = (peers >= evidence.site.fabric.first_tor) & (sent_by < evidence.lifeless_at[peers] + RECENT_S)
-        was_dead &= (peers != graph.peer[fault["port"]]) | (is_tor & evidence.would_show_death()[peers])
+    if fault["port"] != NONE:
+        # An alert for a link names its far end. But a ToR that has stopped gets its own, as does a switch whose
+        # other links are dead too.
+        is_due = (peers >= evidence.site.fabric.first_tor) | (np.count_nonzero(into == graph.peer[fault["port"]]) > 1)
+        is_due &= (sent_by < evidence.lifeless_at[peers] + RECENT_S) & evidence.would_show_death()[peers]
+        was_dead &= (peers != graph.peer[fault["port"]]) | is_due
     return np.asarray(was_dead & (peers != NONE) & (ahead["weights"][:, EATEN] > 0.5))
 
 
