@@ -16,7 +16,7 @@ from hopsight.localizer.inference.last_uplink import are_out_of_use, spares_way_
 from hopsight.localizer.inference.patterns import FLOWS, RANDOM
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.tuning import ENOUGH, LARGE_SHARE, LEAST_EVENTS, LOUD, RIVAL_ODDS, TINY_SHARE, WIDE_MARGIN
-from hopsight.topology.graph import ACROSS, BOUNCE, NONE, UPPER, Graph, first_tor_of, ports_of, side_of
+from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UPPER, Graph, first_tor_of, ports_of, side_of
 
 
 def is_to_prober(graph: Graph, port: int) -> bool:
@@ -130,6 +130,7 @@ def spares_other_ways(known: Known, fault: np.void, port: int, way: int, logged:
         return bool(fault["mode"] == EATEN and routed * fault["rate"] > RIVAL_ODDS + WIDE_MARGIN * lost)
     if fault["node"] < first_tor_of(graph):  # not all its loopbacks turn at it, and a port's are not counted by way
         is_only_uplink = len(ports_of(graph, int(fault["node"]), UPPER)) == 1
+        is_only_uplink &= way == DOWN  # a reply may have left by one that the topology lacks
         looped = probed_by(places, on_way(places, link, BOUNCE)) * is_only_uplink
     own_way = np.where(last["node"] == fault["node"], last["way"], next_hops(logged)["way"])
     lost = losses["probes"] @ (is_there & (own_way == BOUNCE))
