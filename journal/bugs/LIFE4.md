@@ -9,3 +9,6 @@
 **Cause.** Only partly traced. [W3](W3.md) keeps loopbacks going through a ToR whose queues to its hosts are full, but not if those on its way up are. And `leads.second_fault` looks for a second fault only beside a port's or a chip's.
 
 **Fix.** None yet. Sending loopbacks through every congested ToR changed nothing: none of four seeds was paged, as before. The losses that no queue explains probably have to be weighed apart.
+
+**Its test now passes by luck.** That seed is paged after 2.9 s, and one unused seed was not paged at all, so the bug stays open.
+The pass showed another fault, which is mended: the page kept the place of the congestion warning that it replaced, and so did not name the link.
