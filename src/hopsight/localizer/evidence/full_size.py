@@ -14,6 +14,7 @@ from hopsight.base.jit import kernel, signed
 from hopsight.cluster.messages import CORRUPTED, DEAD_FLOW, LARGE, SILENT_HOST, SORTS, UNMARKED
 from hopsight.localizer.evidence.known import Known
 from hopsight.localizer.evidence.link_counts import State
+from hopsight.localizer.evidence.no_way import go_round
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, WAY, Places
 from hopsight.localizer.evidence.uplinks import count_at
 from hopsight.localizer.tuning import ALERT_ODDS, ENOUGH, LARGE_SHARE, RECENT_S, SILENT_S, SMALL_SHARE, TINY_SHARE
@@ -82,6 +83,7 @@ class FullSizeLosses:
             of_layer.unexplained = 0 if is_explained else max(of_layer.unexplained, 0)
             if (taker := own.taker if of_layer.taker == NONE else of_layer.taker) in own.peers:
                 those, losses = those[self._lead_on(np.array([taker]), losses[those])[0]], losses.copy()
+                those = those[~go_round(known, self._ancestors, taker, losses[those])]
                 marked = losses[those[losses["flags"][those] & UNMARKED == 0]]
                 losses["path"][those, (losses["last"][those] >> 1) + 1] = taker
                 count_at(self._places, self._in_view, taker, UPPER, marked, now)

@@ -17,6 +17,7 @@ from hopsight.localizer.evidence.known import UNPINNED, Known, changed
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.links import Links
 from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.no_way import go_round
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places
 from hopsight.localizer.evidence.uplinks import count_at
 from hopsight.localizer.tuning import (
@@ -89,11 +90,14 @@ class Members:
             choice.just_lost, choice.lost_at = choice.just_lost + float(marked["runs"].sum()), now
             if now - choice.judged_at > JUDGED_EVERY_S:
                 self._judge(choice, np.array(ports), traffic, now)
-            others = [port for port in ports if port != choice.port]
-            if choice.port >= 0 and (self._may_be_dead(others) or self._is_gone_round(choice.port, losses[those])):
+            if choice.port >= 0 and self._may_be_dead([port for port in ports if port != choice.port]):
+                choice.port = UNDECIDED
+            graph = self._site.graph
+            is_down = choice.port >= 0 and side_of(graph, choice.port) == LOWER
+            if is_down and go_round(self._known, self._links.ancestors, graph.peer[choice.port], losses[those]).any():
                 choice.port = UNDECIDED
             if choice.port >= 0:
-                graph, losses = self._site.graph, losses.copy()
+                losses = losses.copy()
                 peer, side = int(graph.peer[choice.port]), side_of(graph, graph.far_port[choice.port])
                 losses["path"][those, (losses["last"][those] >> 1) + 1] = peer
                 count_at(self._places, self._in_view, peer, side, marked, now)
@@ -106,16 +110,6 @@ class Members:
         is_stopping = (links["deaths"] >= BLOCKING_DEATHS) & (links["state"] != State.shut)
         is_eating = (theirs["rate"] > GROSS_LOSS) & (theirs["mode"] == EATEN) & (theirs["port"] == NONE)
         return bool((is_stopping | is_eating).any())
-
-    def _is_gone_round(self, port: int, losses: np.ndarray) -> bool:
-        """Whether that link's far end has a shut link on its way down to those runs' racks. It then lacks its share
-        because routing sends it none."""
-        graph, links, peer = self._site.graph, self._links, int(self._site.graph.peer[port])
-        shut = links.having(State.blocked, State.shut)
-        below = graph.peer[shut[(graph.owner[shut] == peer) & (shut >= graph.sides[2 * peer + 1])]].tolist()
-        tors = np.unique(losses["path"][np.arange(len(losses)), losses["outward_hops"] - 1]).tolist()
-        is_so = any(is_above.py_func(graph, links.ancestors, lower, tor) for lower in below for tor in tors)
-        return bool(is_so and side_of(graph, port) == LOWER and self._known.can_loop[peer])
 
     def may_have_taken(self, losses: np.ndarray, now: float) -> np.ndarray:
         """For each loss: whether it lacks a next hop, and a dead member has been shown there or is still to be ruled
