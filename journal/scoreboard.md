@@ -28,6 +28,32 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 27926047, against ebbdb235, at full size
+
+`larkfield-production`, alternately on one machine of 32 EPYC cores. The seeds were new, and each pair's faults were moved to other pods; their kinds and times were not.
+**Every run of both fails the judge. The new code is still far worse for `partial`, and its p99 is later in each pair.** None had a false alert, a wrong rate or an alert that stayed open.
+
+| seed | commit | host withheld, s | in time, of 300 | p50, p99 s | `partial` | million probes a second | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 92101 | ebbdb235 | 50 | 300 | 3.0, 7.2 | 23% | 27.2 | 19.4 |
+| 92101 | 27926047 | 76 | 299 | 3.3, 7.8 | 91% | 25.8 | 19.7 |
+| 92102 | ebbdb235 | 26 | 298 | 2.9, 6.6 | 18% | 26.9 | 19.5 |
+| 92102 | 27926047 | 18 | 300 | 3.1, 7.8 | 85% | 27.5 | 19.9 |
+| 92103 | ebbdb235 | 47 | 300 | 3.2, 7.4 | 22% | 26.7 | 19.6 |
+| 92103 | 27926047 | 173 | 297 | 3.5, 9.8 | 91% | 24.5 | 19.3 |
+
+**Why ToRs read `partial`** was traced at c837807c on a faster machine, in one run with counters for each need of follow-up and each test.
+
+- The probers are short of CPU: their load is 120 to 148%, and their pace 88 to 93% where `healthy` needs 96%. The two tests by probes to hosts then fail at nearly every ToR, for too few probes and not for losses.
+- At 37.5 million probes a second, in another run, 28% read `partial`. No change to the test can make up for 25 million: its window could be 5% longer at most, and allowing for known background gains 3%.
+- Top-ups to racks stop when the baseline alone is under the bar, while those by loopbacks go on: 300,000 a second from each prober, or 7% of its probes, for tests that pass. Stopping those too was not tried.
+- So the cure is [cheaper probes](cheaper-design.md), which sent 28% more.
+
+### c837807c, against ebbdb235, in the simulator
+
+160 seeds from 81000000 over all campaigns; one of them had been used before. **14 runs said something false, where 15 did.** One named a sound switch, with a warning for congestion; one resolved a lasting fault of 0.01%; in two, such faults read healthy.
+Seven paged again for a fault that had not grown. In time: `production` 91.3%, against 91.4%; `real-gear` 87.4%, against 86.2%. These seeds have since been used for mending.
+
 ### 716d08d2, against ebbdb235, at full size
 
 `larkfield-production` with [CLEAR1](bugs/CLEAR1.md)'s two faults added, alternately on one machine of 32 EPYC cores. The seeds were new, and the faults' places were not.
