@@ -143,10 +143,10 @@ class Streams:
         is_large = aim.cell & LARGE
         if self._is_policed(trial.node):  # a policer counts packets, and what drops small ones drops large ones too
             aim = Aim(aim.way, aim.cell | LARGE, aim.port, aim.side)
-        if self._evidence.mirrors.shares[trial.node, :, ANY_COPY] @ (-1, 1) > FOCUS:  # its large copies do not arrive
+        if lacks_large_copies := self._evidence.mirrors.shares[trial.node, :, ANY_COPY] @ (-1, 1) > FOCUS:
             aim, is_large = Aim(aim.way, aim.cell & ~LARGE, aim.port, aim.side), 0
         # What takes only its loopbacks has spared its small replies.
-        enlarged = self._may_be_by_size(trial, aim) * (1 if aim.cell & PINNED else 1 / 2)
+        enlarged = (not lacks_large_copies and self._may_be_by_size(trial, aim)) * (1 if aim.cell & PINNED else 1 / 2)
         aims, streams = ((aim, 1 - enlarged), (replace(aim, cell=aim.cell | LARGE), enlarged)), []
         for (at, of_size), (share, run) in product(aims, ((1 - short, RUN), (short, SHORT_RUN))):
             streams += self.through(trial.node, at, share * (of_size * rate), run)
