@@ -377,3 +377,12 @@ Not yet read by a second person.
 ## A link between buildings that passes nothing
 
 Not yet read by a second person. `test_nor_are_they_clear_if_both_links_are_shut` demanded that `between` be `clear` beside one such link, which may be dead. It now demands `unknown` there, and `clear` within a building.
+
+## The same rules at every size
+
+Not yet read by a second person. The same person changed the product and these.
+
+| test | change |
+| --- | --- |
+| `test_fabric_files`, the only link that is mirrored | it demanded a page for "this link or its switch", where the whole switch is faulty. Its first proof now comes with enough losses to show the whole switch. That true page is accepted too, and one for the link alone still is not |
+| `test_total_loss`, a leaf's loss beside a dead spine | it passes, so it is no longer expected to fail. A new test of four other seeds is N26's expected failure |

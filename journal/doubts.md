@@ -93,11 +93,13 @@ Each family below said one thing in several ways, and is now one rule.
 
 `is_placed` is now three questions: could the far end of the link, one known neighbour, or an unknown next hop have had the loss? `best_weighing` is two short tables of steps.
 
-Of 350 simulations and hand-built tests near these rules, 15 failed with the folds. Ten of those failed without them too.
+Of 350 simulations and hand-built tests near these rules, 15 failed with the folds. Ten of those failed without them too. Most of the ten came from [the rules for every size](one-set-of-rules.md#what-the-whole-suite-then-showed).
+Of the other five, one was a known miss that now passes ([N26](bugs/N26.md)). Three passed again once other changes had moved their draws, and were not traced.
+The fifth named a dead link from its other end. So where no loopback tests a link, it must again lose four times what the whole switch does, as `_worst_link` asked.
 
 **One veto from the first table came back.** Loopbacks that had just begun to pass did clear a link of earlier losses, and `is_side_clear` did not cover that ([one set of rules](one-set-of-rules.md#measured)).
 
-**The folds saved about 120 lines, where 2,500 were hoped for.** The guess was that the many small files repeat each other. Mostly they do not: each has a control for a case that no other control meets, such as
+**The folds saved about 110 lines, where 2,500 were hoped for,** and the mends that followed them added about as many. The guess was that the many small files repeat each other. Mostly they do not: each has a control for a case that no other control meets, such as
 a ToR without IP-in-IP or a leaf with one spine. A general rule must keep every veto of the rules that it replaces, and comes out nearly as long.
 
 ## Left to try

@@ -101,3 +101,19 @@ An analyzer counts no copy that comes after its round has been released, so a mi
 
 Under `probing.budget` a small fabric is really short of probes, so three rules were made to follow the real allowance and the baseline's share of small probes. Of 30 faults on six seeds, four were then late, against none or one.
 The two rules that split a trial's probes by size did most of that, since they halve an allowance that is tiny. With only the third, one fault was late: two idle suspects held both places, and the faulty ToR had no trial.
+
+## What the whole suite then showed
+
+| what went wrong | why | mend |
+| --- | --- | --- |
+| a page gave 100% for a loss of 10% | the table counted losses from between two trials, whose probes it lacked | it begins with the present trial |
+| a dead spine's alert listed loopbacks that the border had refused | the link read as dead, so they counted | a loopback last copied by a switch that lets none through does not count |
+| a sound ToR was paged for one leaf's link and the whole of its other leaf | its share of that leaf's losses passed for a second link | such a link must lose more than its far end's others |
+| a sound spine was paged for another's full-size probes | both passed none, and chance left only the sound one with a matching count | two idle switches name neither |
+| a spine that ate all full-size probes was never tried | no unmarked loss has it on its path | the count that names it opens its trial |
+| behind policed mirrors a top switch took a suspect's losses for good. One seed of four missed its page before the change too | no other probes crossed it | it is tried too |
+| large-only loss was missed where no large copy arrives | a ToR's trial added large probes there too | it does not |
+| a pod's silent ToRs, below a dead leaf, were all tried | the mend for a lagging mirror, above | only a ToR that is silent alone is |
+
+**Not mended:** a ToR and its leaf that both lose 0.1% are paged later than before. On six seeds the later page came at 1.4 to 2.3 s before, and at 1.5 to 3.5 s after, or in one not within 4 s.
+Each is the other's rival. Leaving out the added large probes, the rule that keeps to them, or the rule for congested suspects did not cure it, one at a time.

@@ -159,7 +159,10 @@ def test_a_link_that_no_other_can_be_compared_with_is_not_told_from_its_switch(n
     record = run_on(name, 7, {"at": 4, "kind": "loss"} | fault, *mirrors)
     assert [timing.names_part for timing in findings_of(record).timings] == [True]
     page = record.firing[0]
-    assert {(cause.kind, *cause.switches) for cause in page.either.causes} == {("link", *link), ("fault", link[0])}
+    if page.either is None:  # the link behind the dark mirror was already shown to lose too, as it does
+        assert dark and (page.switch, page.peer) == (fault["switch"], None)
+    else:
+        assert {(cause.kind, *cause.switches) for cause in page.either.causes} == {("link", *link), ("fault", link[0])}
 
 
 def test_a_dead_member_that_no_loopback_takes_is_not_called_slight_nor_a_full_queue() -> None:

@@ -17,8 +17,9 @@ ALL = {"at": 2, "kind": "loss", "rate": 1}
 OUT = ALL | {"stage": "egress"}
 
 
-def run(*events: dict, until: float = math.inf, **fabric: object) -> Record:
+def run(*events: dict, until: float = math.inf, seed: int | None = None, **fabric: object) -> Record:
     fields = {"fabric": FABRIC | {"spine_chips": 2} | fabric, "cluster": {"analyzers": 1}, "noise": NOISE}
+    fields |= {} if seed is None else {"seed": seed}
     return Simulation(Scenario.model_validate({"duration": 12, "events": events, **fields})).run(until=until)
 
 
@@ -82,6 +83,13 @@ def test_a_border_that_drops_all_for_both_probers_is_not_taken_for_a_fault_on_ea
 def test_a_leafs_loss_on_its_way_up_is_named_beside_a_dead_spine() -> None:
     dead = {"at": 0, "kind": "switch_down", "switch": "spine-0-0"}
     assert_is_alerted(run(dead, OUT | {"switch": "leaf-0-0", "direction": "up", "rate": 0.001}, pods=2, spine_chips=1))
+
+
+def test_a_leafs_loss_beside_a_dead_spine_is_named_on_other_seeds_too() -> None:
+    dead = {"at": 0, "kind": "switch_down", "switch": "spine-0-0"}
+    loss = OUT | {"switch": "leaf-0-0", "direction": "up", "rate": 0.001}
+    for seed in range(83400011, 83400015):
+        assert_is_alerted(run(dead, loss, seed=seed, pods=2, spine_chips=1))
 
 
 def test_so_it_is_where_the_leaf_has_several_uplinks_left() -> None:
