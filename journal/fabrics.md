@@ -54,6 +54,13 @@ The campaigns ran from seed 83700101, before the last fixes for bare rails.
 | `buildings` | 6 of 8 | 102 listed probes with a direction that no copy showed, which is mended, and was vague on a black hole. In 104, 11% of undisturbed switches were not `healthy` |
 | `back-ends` | 5 of 8 | 102 and 107 are [FLEET2](bugs/FLEET2.md), and 102 also missed 3.5% on a rail beside two dead ones. In 109, two undisturbed ToRs of the front end were not `healthy` |
 
+## In several cells
+
+The first build never paged for a link between buildings there, or gave its loss as total. No test had both. The analyzers renumbered its port as if it lay among its switch's others,
+and a cell's orders went only to the probers of its own racks, which cannot reach the far end. With several fabrics they now go to every prober. That costs more messages, and was not measured at full size.
+
+Six drawn scenarios then ran with cells of 8 switches. None missed a fault or named a wrong switch. Two were clean, two had 7% and 12% of undisturbed switches not `healthy`, one a late notice, and one a vague kind.
+
 ## With IPv6 and `mirror.limit`
 
 These were tried by someone who wrote neither. On a running cluster of two dual-stack buildings, 0.3% of IPv6 alone on a link between them was paged as "IPv6 only".
@@ -62,4 +69,4 @@ These were tried by someone who wrote neither. On a running cluster of two dual-
 Twelve simulations each paged in time, with no false statement. They were the three fleets in IPv6 alone; on dual stack, with a dead rail or a fault of one family; and with limits of 1,000 to 20,000 on every mirror.
 
 `check` did not say that one IPv4-only prober turns IPv6 off in every fabric, and now does. Families are not chosen for each fabric. On EOS a limit counts for each family's session by itself.
-`preflight` and the importers were not tried with IPv6.
+`preflight` passed in the simulator on the three fleets in IPv6 alone, from each prober. The importers were not tried with IPv6.
