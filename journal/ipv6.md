@@ -43,3 +43,34 @@ Each of these gave a false statement in a simulation.
 | the mirrors have no IPv6 rule | "IPv4 only", and `healthy` | no family is named while the mirror misses as many copies as the other has probes there. On dual stack a mirror is relied on up to 30% missing, and not 60% |
 
 With two queues, the four classes are compared alone, and if several lose, by family and by queue.
+
+## Measured
+
+On real processes, once each, on four cores of a busy machine:
+
+| run | result |
+| --- | --- |
+| `first-ipv6` | passed: 2 of 2 faults, in 1.7 s at worst |
+| `quiet-loss-ipv6` | passed: 9 of 9, in 1.5 s at worst |
+| `dual-stack` | passed: 4 of 4 faults of 0.1% of one family, in 1.8 s at worst. The family was said 0.9, 2.6, 5.7 and 9.1 s after the page |
+| `hopsight lab linux --ipv6` | passed: no alert for troubled hosts, and 0.1% on a spine in 2.1 s |
+
+The campaigns' first seeds, from 83800001. Of 12, one was stopped before its end.
+
+| campaign | runs | with no problem | faults due | in time | sound parts alerted |
+| --- | --- | --- | --- | --- | --- |
+| `dual-stack` | 7 | 3 | 100 | 98 | 1 |
+| `ipv6` | 4 | 2 | 57 | 56 | 1 |
+
+The rest are in [SIX1](bugs/SIX1.md), [SIX2](bugs/SIX2.md) and [SIX3](bugs/SIX3.md). One more fault, at a host's port, was missed and is not counted in the table.
+
+The hot loops, in nanoseconds, as medians of runs that took turns with `c837807c` on a busy machine. Other changes lie between the two.
+
+| loop | runs | before | after | in IPv6, one run |
+| --- | --- | --- | --- | --- |
+| a probe at the prober (`prober_throughput.py`) | 3 | 79.3 | 78.6 | 198 |
+| a copy over UDP (`capture_throughput.py`) | 9 | 115 | 112 | |
+| a copy over GRE | 9 | 155 | 151 | |
+| a probe in the lab (`lab_throughput.py core`) | 3 | 212 | 219 | |
+
+The lab was slower in each pair, by 3 to 4%. `first.yaml` in the simulator sent the same probes and copies, and gave the same alerts, before and after the first commit.

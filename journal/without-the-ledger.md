@@ -72,6 +72,7 @@ They now get the usual 5 s, and a standby keeps its seals for a minute after an 
 | no acknowledgement, no end of a maintenance, no event in a feed or webhook, and no `healthy` without a quorum | the same | held |
 | afterwards the follower and the webhook have each event once, in order | the same, and each case below | held |
 | each probe has one outcome, and no page is lost | all stores, both probers for good, and both api nodes, of which the first lost its disk | held |
+| an upgrade pages nothing again, and a webhook gets what it had refused | all nodes of `ebbdb235` stopped with two alerts open, one acknowledged; then all stores. Run once, by hand | held |
 | no page is repeated | one api node was down or paused from one outage into the next | **broken:** it paged the old alert again, after its all-clear. Mended |
 
 **The mend.** A node pages an unconfirmed event only for 10 s, or for as long as it has since lent batches without a break. Each loan shows that no api node has the ledger, so none can have sent an all-clear.

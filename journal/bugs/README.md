@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (95)
+## Open, or partly fixed (98)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -86,6 +86,9 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR may not be paged (partly fixed) | late or missed | `api/repair/test_verdicts.py`, `lab/sim/test_side_by_side.py` |
 | [REG2](REG2.md) | Quiet loss of replies that come seconds late can go unpaged (partly fixed) | late or missed | `lab/sim/test_stalled_hosts.py` |
 | [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds (partly fixed) | wrong answer | `lab/sim/test_old_leads.py`, `lab/sim/test_swept_seeds.py` |
+| [SIX1](SIX1.md) | Among many faults, a shut link was paged, and a spine's chip was warned of for its leaf's loss | wrong answer | none yet |
+| [SIX2](SIX2.md) | On dual stack, a leaf's loss on the way up paged again though it had not grown | wrong answer | none yet |
+| [SIX3](SIX3.md) | With IPv6, some faults are paged late or not at all, and some gaps have no notice | late or missed | none yet |
 | [STOP4](STOP4.md) | A query, or the check of a topology, can take over 5 s and 200 MB | other | `api/test_sql.py` |
 | [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls (partly fixed) | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [TRU18](TRU18.md) | Alertmanager does not always get the present state at once | late or missed | `api/notify/test_present_state.py` |
