@@ -52,6 +52,14 @@ Such a firing now has a `note`, and counts only the losses from before it was de
 **Another:** that the analyzers would seal the opened batches before any is given up. On a starved machine 55% of an outage's outcomes became unknown: the batches counted as abandoned, which leaves 2.3 s, and the standby had dropped its seals as not needed.
 They now get the usual 5 s, and a standby keeps its seals for a minute after an outage.
 
+## Runs
+
+| what | result |
+| --- | --- |
+| `drills/no-stores.yaml`, once | passed: 4 of 4 faults alerted, none false, no outcome missing or repeated. It times alerts by the feed, so those of the outage read as late as its end |
+| round trips of 80 ms with TLS, every store killed | 1% loss was paged after 3.0 s |
+| the audit's run `restores`, twice with one seed, on a crowded machine | the first broke the probe budget, with 153 for 150 in one second while batches were borrowed; the cause was not traced. The second, on later code, held everything, with 146 at most |
+
 ## What is left
 
 - The simulator has no api nodes, so its campaigns still stop probing without a quorum. The seeded outages run on real processes, in `tests/api/test_without_the_ledger.py`.
