@@ -386,3 +386,4 @@ Not yet read by a second person. The same person changed the product and these.
 | --- | --- |
 | `test_fabric_files`, the only link that is mirrored | it demanded a page for "this link or its switch", where the whole switch is faulty. Its first proof now comes with enough losses to show the whole switch. That true page is accepted too, and one for the link alone still is not |
 | `test_total_loss`, a leaf's loss beside a dead spine | it passes, so it is no longer expected to fail. A new test of four other seeds is N26's expected failure |
+| `test_heavy_loss_still_missed`, outages on the way up | likewise for TRU20, with six other seeds |

@@ -67,6 +67,12 @@ def test_outages_on_the_way_up_are_paged_at_a_tor_that_polices_ip_in_ip() -> Non
         assert pages(WIDER, policer, fault, cluster=ONE_ANALYZER, noise=LATE_COPIES, seed=seed) == [TOR]
 
 
+def test_outages_on_the_way_up_at_such_a_tor_are_paged_in_time_on_other_seeds_too() -> None:
+    policer, fault = NO_IP_IN_IP | {"switch": TOR, "per_second": 6000}, loss(TOR, 0.03, direction="up", burst_ms=2)
+    for seed in range(83400021, 83400027):
+        assert pages(WIDER, policer, fault, cluster=ONE_ANALYZER, noise=LATE_COPIES, seed=seed) == [TOR]
+
+
 def test_a_servers_port_that_drops_all_large_packets_is_paged_at_a_headroom_of_1() -> None:
     fault = loss(TOR, 1, peer="host-0-1-0", stage="egress", min_bytes=1000)
     assert pages(WIDER, fault, cluster=ONE_ANALYZER, probing={"headroom": 1}), "it is not paged"
