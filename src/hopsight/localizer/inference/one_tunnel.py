@@ -25,8 +25,9 @@ def may_end_one_family(evidence: Evidence, weighing: Weighing) -> bool:
     hops = np.minimum(logged["seen_at"][:, None] + np.arange(2), logged["hops"][:, None] - 1)
     near = logged["path"][np.arange(len(logged))[:, None], hops]
     is_here = near["node"] == node
-    is_from_above = (is_here & (near["way"] >> 1 == UPPER)).any(axis=1) & is_hit[logged["loss"]["traffic"]]
-    if len(ports_of(evidence.site.graph, node, UPPER)) and not is_from_above.any():
+    here = logged["loss"]["probes"] * is_hit[logged["loss"]["traffic"]] * is_here.any(axis=1)
+    from_above = here @ (is_here & (near["way"] >> 1 == UPPER)).any(axis=1)
+    if len(ports_of(evidence.site.graph, node, UPPER)) and WIDE_MARGIN**2 * from_above < here.sum():
         return False
     lost = np.append(take(logged, is_here.any(axis=1))["loss"], evidence.flows.lost_through(node, since)["loss"])
     routed = lost[lost["nic"] >= 0]
