@@ -387,3 +387,20 @@ Not yet read by a second person. The same person changed the product and these.
 | `test_fabric_files`, the only link that is mirrored | it demanded a page for "this link or its switch", where the whole switch is faulty. Its first proof now comes with enough losses to show the whole switch. That true page is accepted too, and one for the link alone still is not |
 | `test_total_loss`, a leaf's loss beside a dead spine | it passes, so it is no longer expected to fail. A new test of four other seeds is N26's expected failure |
 | `test_heavy_loss_still_missed`, outages on the way up | likewise for TRU20, with six other seeds |
+
+
+## A spine that goes off as its twin begins to drop
+
+Not yet read by a second person. `test_sound_gear` demanded a page with two causes for a sound spine whose twin dropped 40%. The counts now show that this is less than the spine's share, and nobody is paged.
+That case now accepts the same page or none. A new case, at the true share of 50%, demands the page. The twin's black hole is not paged at 40%, as it was not before.
+
+## A second reading of the localizer's changed tests since `c837807c`
+
+By reading only, up to `27926047`, and `test_fabric_files` after it.
+
+| test | verdict |
+| --- | --- |
+| `test_rate` | stricter: within 5% of the bench's counts, where it took a quarter of the rate |
+| `test_links_beside` | looser: half of the losses lack their link, where all did. No test now has a wider fault none of whose losses shows a link |
+| `test_fabric_files`, the only link that is mirrored | it also accepts a page for the faulty switch alone, which is true. So that case no longer shows that the link is listed |
+| `test_notices`, and the tests of headers and copies | only how they reach the code |

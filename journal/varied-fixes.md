@@ -1,7 +1,7 @@
 # Varying the scenarios of earlier fixes
 
 The tests of 25 closed or narrowed bugs were varied at random, by someone who wrote none of their fixes, and checked for false statements.
-About one run in fifteen said something false. The false pages, a crash and the false kinds were mended, each with a test.
+One run in nineteen failed a check. The false pages, a crash and the false kinds were mended, each with a test.
 A test that pins one scenario guards little around it, so this is worth repeating after any change to the localizer.
 
 ## How
@@ -40,3 +40,14 @@ A second search drew a shut uplink, a dead ToR and a killed analyzer together, s
 
 Two pinned tests came to say something false when the draws moved, and were mended too. Spines that sent copies were said to be dead or off, where packets are sprayed.
 And a dead spine was `unreachable` for 2 s, while its links read as shut on slight odds.
+
+Five more then paged a sound switch. All were mended.
+
+| test | cause |
+| --- | --- |
+| two in `test_unlisted_switch` | loopbacks on a leaf's only listed uplink had come to clear it of lost replies, which had left by the unlisted one |
+| `test_off_across_a_restart` | a border's link to a dead spine was paged before the spine. It now waits, if the spine has other dead links |
+| `test_dead_twins` | a count put full-size losses on a spine that routing went round, as in [ALR4](bugs/ALR4.md). Both counts now share `evidence/no_way.py` |
+| `test_piled_up_trouble` | what a bonded ToR ate could be placed only by the leaf whose link to its partner was shut, and so seemed to be on that one link |
+
+In all there were 246 varied runs, of which 13 failed a check, and 60 of the second search, of which 3 did. Neither was run again after the last fixes.

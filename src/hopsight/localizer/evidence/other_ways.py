@@ -8,7 +8,7 @@ import numpy as np
 
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
-from hopsight.localizer.tuning import BLOCKING_DEATHS, LOUD, SHUT_S, SILENT_S, WIDE_MARGIN
+from hopsight.localizer.tuning import BLOCKING_DEATHS, GROSS_LOSS, LOUD, SHUT_S, SILENT_S, WIDE_MARGIN
 from hopsight.plan.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER, Graph, port_towards, ports_of
 
@@ -43,6 +43,19 @@ def may_be_eaten_by_partner(site: Site, faults: np.ndarray, fault: np.void, rows
     is_so &= (tors != fault["node"]) | (fault["port"] != NONE)  # the whole ToR's fault shows on all its links
     is_looped = (rows["loss"]["nic"] < 0) & (rows["is_on_dead_link"] > 0)
     return np.asarray(is_so & (_is_tor_guessed(site.graph, rows["loss"]) | is_looped))
+
+
+def show_on_one_link_only(site: Site, table: np.ndarray, fault: np.void, rows: np.ndarray) -> np.ndarray:
+    """For each loss of a link's fault: whether it is put on one ToR of a pair only because its leaf's link to the other
+    is shut. What that ToR loses by its other leaves is left out, so those are not shown to be spared."""
+    is_so, graph = np.zeros(len(rows), bool), site.graph
+    if site.fabric.has_bonds and fault["port"] != NONE and fault["rate"] < GROSS_LOSS:
+        for at in np.flatnonzero(_is_tor_guessed(graph, rows["loss"])).tolist():
+            turn = int(rows["loss"]["outward_hops"][at])
+            leaf, tor = rows["path"]["node"][at, turn - 1 : turn + 1].tolist()
+            port = NONE if leaf == NONE else port_towards(graph, leaf, LOWER, int(site.fabric.partner[tor]))
+            is_so[at] = port != NONE and table["state"][port] in (State.blocked, State.shut)
+    return is_so
 
 
 def without_guesses(site: Site, rows: np.ndarray) -> np.ndarray:

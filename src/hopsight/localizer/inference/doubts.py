@@ -14,7 +14,7 @@ from hopsight.base.records import Wait
 from hopsight.cluster.messages import BY_NEW_SWITCH
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import last_hops
-from hopsight.localizer.evidence.other_ways import may_be_eaten_by_partner
+from hopsight.localizer.evidence.other_ways import may_be_eaten_by_partner, show_on_one_link_only
 from hopsight.localizer.inference import link_faults, look_alikes, policed, stopped
 from hopsight.localizer.inference.listing import surest
 from hopsight.localizer.inference.located import for_neighbours, is_placed
@@ -98,6 +98,7 @@ def _with_known_path(evidence: Evidence, weighing: Weighing, now: float) -> np.n
     is_so &= ~went_past_unseen(evidence, weighing) & (losses["flags"] & BY_NEW_SWITCH == 0)
     is_so &= ~may_be_its_probers(evidence.site, int(weighing.fault["node"]), losses, weighing.shares)
     is_so &= ~may_be_eaten_by_partner(evidence.site, evidence.known.faults, weighing.fault, weighing.rows)
+    is_so &= ~show_on_one_link_only(evidence.site, evidence.links.table, weighing.fault, weighing.rows)
     return np.asarray(is_so & ~evidence.members.may_have_taken(losses, now))
 
 
