@@ -122,9 +122,9 @@ class Batches:
         self._ledger_client.ask("borrow_batches", plan, capacity, 2, self.controls.stamp, then=borrowed)
 
     def _take_borrowed(self, capacity: int, asked_at: float, numbers: list[int] | Exception) -> None:
-        self._asking, self._is_borrowing, live = False, isinstance(numbers, list), self._peers.live(ANALYZER)
+        self._asking, self._is_borrowing = False, isinstance(numbers, list)
         for number in numbers if isinstance(numbers, list) else ():
-            self._reserve.append(batch := Batch(number, capacity, asked_at, live, owners(live, self._prober, number)))
+            self._reserve.append(batch := Batch(number, capacity, asked_at, [], []))  # it gets owners when taken
             self._committed.append(batch)
             self._counters["batches_borrowed"] += 1
 
