@@ -116,4 +116,4 @@ The two rules that split a trial's probes by size did most of that, since they h
 | a pod's silent ToRs, below a dead leaf, were all tried | the mend for a lagging mirror, above | only a ToR that is silent alone is |
 
 **Not mended:** a ToR and its leaf that both lose 0.1% are paged later than before. On six seeds the later page came at 1.4 to 2.3 s before, and at 1.5 to 3.5 s after, or in one not within 4 s.
-Each is the other's rival. Leaving out the added large probes, the rule that keeps to them, or the rule for congested suspects did not cure it, one at a time.
+So `test_claims`, "no wait for the other link", fails on its seed 2. There both margins stay between 4 and 7, short of 8: the ToR's rival is that leaf with a fault on the other link, and the leaf's is all of its ToRs. Leaving out the added large probes, the rule that keeps to them, or the rule for congested suspects did not cure it, one at a time.
