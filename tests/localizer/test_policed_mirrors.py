@@ -132,3 +132,13 @@ def test_a_count_of_outages_goes_on_until_they_can_be_told_from_sound_gear(bench
     assert not has_enough(bench.evidence, trial, bench.now + 5)
     lead["events"] = 90
     assert has_enough(bench.evidence, trial, bench.now + 5)
+
+
+def test_a_strong_suspect_gets_all_its_shadows_from_its_first_marked_loss(new_bench):
+    bench = new_bench(searching=True)
+    node = police(bench, "tor-0-0", 17_000)
+    ordered_at(bench, "tor-0-0", Aim(BOUNCE, PINNED))
+    bench.watch.trials[node].lead = np.zeros(1, FAULT)[0]
+    shadows = bench.watch.dispatcher.orders([], bench.now).shadows
+    probes, is_own = shadows["runs"] * shadows["run"], (shadows["first"] == node) & (shadows["kind"] == SWITCHES)
+    assert probes @ is_own > 11_000 and probes @ ~is_own > 6000

@@ -8,11 +8,10 @@ import numpy as np
 from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.places import RUNS
-from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.search.screen import LOUDER, Screen
 from hopsight.localizer.search.sighted import aim_at_way
 from hopsight.localizer.search.streams import BOUNCED, HOMEWARD, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
-from hopsight.localizer.search.trial import Aim
+from hopsight.localizer.search.trial import Aim, Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import CLEAR_ODDS, CRITICAL_ODDS, FULL_RATE, SEARCH_STEP, SOUGHT
 from hopsight.plan.rounds import RUN
@@ -31,7 +30,7 @@ class ShadowStreams:
 
     def wanted(self, now: float) -> list[list[Stream]]:
         """Two lists of streams: for the switches that seem to lose, and for the other suspects and the hunches."""
-        if not (is_policed := np.isfinite(self._evidence.policers.limits[COPIES])).any():
+        if not (is_policed := np.isfinite(self._evidence.policers.copy_limits)).any():
             return []
         trials, losing, others = self._trials, list[Stream](), list[Stream]()
         odds, aims = trials.sighted.window.odds_by_way(now - HUNCH_S), dict[int, Aim]()
@@ -44,14 +43,15 @@ class ShadowStreams:
         wanted = hunches | aims
         for node in self._likeliest([*wanted], is_policed, now):
             aim = wanted[node]
-            is_losing = node in aims and (trials[node].is_promising or odds[node].max() > CLEAR_ODDS)
+            is_likely = node in aims and (trials[node].is_promising or _has_begun_to_lose(trials[node]))
+            is_losing = is_likely or (node in aims and odds[node].max() > CLEAR_ODDS)
             if not (is_losing or node in trials.sighted.likely):
                 others.append(self._streams.aimed(node, aim, SHADOW_RATE, SHORT_RUN))
                 continue
             sighting = trials.sighted.get(node)
             is_short = sighting.unit == RUNS if sighting else self._random.random() < 1 / 2
             is_settled = sighting and sighting.critical_odds > 2 * CRITICAL_ODDS
-            share = 1 / 2 if is_settled or node not in trials.sighted.likely else 1
+            share = 1 / 2 if is_settled else 1
             streams = self._through_and_round(node, aim, SHORT_RUN if is_short else RUN)
             losing += [stream._replace(rate=share * stream.rate) for stream in streams]
         return [[it._replace(marked=False) for it in each if it.kind != HOMEWARD] for each in (losing, others)]
@@ -107,3 +107,8 @@ class ShadowStreams:
         graph = self._site.graph
         ports = [port for port in ports_of(graph, node, side) if graph.far_port[port] != NONE]
         return suspected if suspected in ports else self._random.choice(ports or [NONE])
+
+
+def _has_begun_to_lose(trial: Trial) -> bool:
+    """A sighting takes a second or two, and gains nothing once the marked probes have shown as much."""
+    return trial.may_page and trial.lead is not None
