@@ -101,7 +101,8 @@ def test_repeats_are_cut_only_if_they_help_to_overrun_a_mirror(bench, probes, lo
 
 
 def test_without_egress_copies_a_tor_that_loses_probes_for_its_hosts_gets_loopbacks_too(new_bench):
-    streams = ordered_at(new_bench(searching=True, mirror_egress=False), "tor-0-0", Aim(DOWN, 0))
+    police(bench := new_bench(searching=True, mirror_egress=False), "tor-0-0", 17_000)
+    streams = ordered_at(bench, "tor-0-0", Aim(DOWN, 0))
     probes = streams["runs"] * streams["run"]
     assert probes @ ((streams["kind"] == SWITCHES) & (streams["large"] > 0)) > 0.4 * probes.sum()
 

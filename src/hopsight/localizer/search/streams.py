@@ -231,7 +231,7 @@ class Streams:
         show that a ToR loses what is bound for its hosts."""
         node, lead, way = trial.node, trial.lead if trial.is_promising else None, trial.aim.way
         is_unseen = self._is_tor(node) and way == DOWN and self._site.fabric.egress[node] == EGRESS_NONE
-        is_wanted = (is_unseen and trial.is_strong) if lead is None else is_unseen or self._is_policed(node)
+        is_wanted = self._is_policed(node) and (lead is not None or (is_unseen and trial.is_strong))
         if not is_wanted or way not in (DOWN, UP) or not self._can_loop(node):
             return False
         turned = self._evidence.places.own(node)[WAY + BOUNCE, trial.aim.cell | PINNED | LARGE]
