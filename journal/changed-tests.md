@@ -404,3 +404,8 @@ By reading only, up to `27926047`, and `test_fabric_files` after it.
 | `test_links_beside` | looser: half of the losses lack their link, where all did. No test now has a wider fault none of whose losses shows a link |
 | `test_fabric_files`, the only link that is mirrored | it also accepts a page for the faulty switch alone, which is true. So that case no longer shows that the link is listed |
 | `test_notices`, and the tests of headers and copies | only how they reach the code |
+
+## Listed probes from the instant in which a record ends
+
+Not yet read by a second person. In `test_swept_seeds` an update after the scenario's end listed three damaged probes that were sent as the record stopped, so the wire had no row for them.
+`alert_evidence` no longer counts such probes as wrong, if the alert's fault lasted to the end and the alert came after it. It still demands two that the wire bears out. This is looser: a wrong probe that was not sampled would pass there too.

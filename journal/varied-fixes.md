@@ -32,9 +32,9 @@ A second search drew a shut uplink, a dead ToR and a killed analyzer together, s
 | NOT4 | `unreachable` at a top switch that forwards | its twin's mirror was not yet measured, and was taken to explain the uncopied probes | nothing that may forward is called unreachable. So a switch that is off beside an unmirrored twin gets no notice |
 | ALR7 | the localizer failed | it aimed probes at racks below a ToR's hosts | mended |
 | W2 | pages for queues that drop 92% and 95% | too few runs tell them from outages | true, since they list the queue. The checks call them needless |
-| ALR7 | an update listed probes that the other bundle lost | not traced | open, in [ALR7](bugs/ALR7.md) |
+| ALR7 | an update listed probes that the other bundle lost | not traced | open, in [VAR1](bugs/VAR1.md) |
 | ALR4 | `last_hop_loss` for every port of a rack whose uplink lost half | each port was set against a rate for its rack whose probes are counted differently | a port must also have lost twice as many as the others |
-| ALR2, ALR7 | a second page, though nothing had grown | not traced | open |
+| ALR2, ALR7 | a second page, though nothing had grown | not traced | open, in [VAR1](bugs/VAR1.md) |
 | CLI11 | a ToR's black hole was dropped from its alert for a later fault of its link | not traced | as [HID4](bugs/HID4.md) |
 | FAB12 | a ToR with an alert died, and the page for that replaced its alert | such a page has no trial, so the first fault was forgotten, and the ToR's return ended it | the first fault is still followed, and the alert says so once the ToR is back |
 

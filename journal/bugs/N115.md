@@ -20,3 +20,5 @@ are ruled out there.
 **Fix.** The ToR is now asked itself, and is not paged if it answers: see [pings.md](../pings.md).
 
 **What is left.** A ToR whose control plane filters those probes still gets the page with both causes, since a dead one must page. That page is true.
+
+**Filed as a limit.** The page says only what is true of both causes, and no packet that hopsight sends tells them apart on such gear. An ICMP echo would help only where the filter passes that, and was not built.

@@ -18,3 +18,5 @@
 **Since then.** Each kind of notice had a cause that is now mended: [WRG4](WRG4.md), [WRG5](WRG5.md) and [WRG6](WRG6.md). The audits were not run again, so these may not be the causes there. The wrongly listed probe remains.
 
 **Two more causes are mended,** each with a small test: `hosts_silent` across a prober's pauses ([HOUR1](HOUR1.md)), and a listed probe that a lossy neighbour dropped ([NEAR1](NEAR1.md)). Both audits still have to be run again before this is closed.
+
+**Small runs with failing nodes** found and mended four more false notices: see [varied-fixes.md](../varied-fixes.md). One was `last_hop_loss`, and one `ambiguous_loss`. The wrongly listed probe may be [CELL5](CELL5.md). The audits have still not been run again.

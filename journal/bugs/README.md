@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (98)
+## Open, or partly fixed (95)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -95,6 +95,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [TRU19](TRU19.md) | A link's alert can stay held back after its maintenance has ended | late or missed | `api/notify/test_present_state.py` |
 | [TRU20](TRU20.md) | Outages on the way up are not paged at a ToR that polices IP-in-IP | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [TRU21](TRU21.md) | After a page for a link or its switch, new loss on the whole switch does not page (partly fixed) | late or missed | `lab/sim/test_on_some_seeds.py` |
+| [VAR1](VAR1.md) | What varying the earlier fixes found, and is not mended | wrong answer | none yet |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
 | [WIRE7](WIRE7.md) | Loss on only the ports of hosts above the racks gets a notice and no page | late or missed | `lab/sim/test_fabric_files.py` |
@@ -102,7 +103,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (927)
+## Fixed (931)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
