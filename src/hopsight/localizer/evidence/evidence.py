@@ -113,7 +113,10 @@ class Evidence:
         add_crossings(self.places, look.crossings, self.mirrors.in_view, now)
         shares, sent_by, are_policed = self.mirrors.shares, sent_at + look.seconds, self.policers.limit_any_mirror
         self.passages.add(look.crossings, look.tallies, sent_by, now)
-        losses = self.gaps.name(self._uplinks.name(look.losses, self.can_loop, now), self.can_loop, now)
+        losses = look.losses
+        if self.closed_tops:  # those loopbacks died at the top, whatever lies beyond
+            losses = losses[(losses["nic"] >= 0) | (losses["hops"] == 1) | ~self.is_below_closed[losses["path"][:, 0]]]
+        losses = self.gaps.name(self._uplinks.name(losses, self.can_loop, now), self.can_loop, now)
         losses = self.members.name(self.full_size.name(losses, now), now)
         rows = observe(site.graph, site.fabric.egress, shares, shares, losses, now, sent_by, are_policed)
         if site.fabric.has_bonds and (moved := put_on_partners(site, self.links.table, rows["loss"])) is not None:
@@ -339,7 +342,8 @@ class Evidence:
         eaten = faults["rate"] * ((faults["mode"] == EATEN) & (faults["port"] == NONE))
         eaten[self.lifeless] = eaten[self.lifeless] > LOUD  # a policed mirror makes a dead switch's rate read low
         self.closed_tops = self.baselines.tops_without_loopbacks(now)
-        self.links.forget_below(self.closed_tops)
+        if self.closed_tops:
+            self.links.forget_between(self.is_below_closed)
         self.twins.review(now)
         self.links.retry(self.twins.not_off, now)
         self.pods.review(self.can_loop, now)

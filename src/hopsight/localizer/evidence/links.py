@@ -147,10 +147,10 @@ class Links:
         wanted = sum(1 << state for state in states)  # np.isin takes ten times as long, for every trial in every pass
         return self.troubled[wanted >> self.table["state"][self.troubled].astype(int) & 1 != 0]
 
-    def forget_below(self, nodes: list[int]) -> None:
-        """Those switches pass no loopback, so the ones that died there say nothing of their links downwards."""
-        for node in nodes:
-            self.table["deaths"][ports_of(self._site.graph, node, LOWER)] = 0
+    def forget_between(self, is_closed: np.ndarray) -> None:
+        """No loopback gets past those switches, so what seems to die on a link between two says nothing of it."""
+        graph, ports = self._site.graph, np.array([*self.troubled, *self._fresh], np.int64)
+        self.table["deaths"][ports[is_closed[graph.owner[ports]] & is_closed[graph.peer[ports]]]] = 0
 
     def note_dead(self, shares: np.ndarray) -> None:
         """For each switch above the racks: the share of probes that it takes, if it is known to be dead."""

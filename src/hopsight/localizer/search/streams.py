@@ -12,7 +12,7 @@ from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import UNPINNED
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.evidence.members import has_bundle, is_on_bundle, way_over_link
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_WAY, PROBES, RUNS, WAY
@@ -26,7 +26,7 @@ from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.search.followed import OVER_ODDS, Followed
 from hopsight.localizer.search.retest import like_the_lost
 from hopsight.localizer.search.screen import LOUDER
-from hopsight.localizer.search.traced import TracedFlows
+from hopsight.localizer.search.traced import Flows, TracedFlows
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.search.trials import Trials
 from hopsight.localizer.tuning import (
@@ -72,7 +72,7 @@ class Stream(NamedTuple):
     run: int = RUN
     port: int = NONE
     marked: bool = True
-    flows: tuple[tuple[int, int], ...] = ()  # if it is TRACED
+    flows: Flows = ()  # if it is TRACED
 
 
 class Streams:
@@ -371,9 +371,9 @@ class Streams:
         port = aim.port if aim.port != NONE and (not is_above or side_of(graph, aim.port) == UPPER) else NONE
         return Stream(BOUNCED if is_above else CROSSING, node, rate, aim.cell, run, port)
 
-    def _traced_flows(self, node: int, aim: Aim, but: int = NONE) -> tuple[tuple[int, int], ...]:
-        """Only where few of a rack's probes would cross the place, and for random loss. Whatever takes whole runs is
-        placed by how evenly routing spreads them."""
+    def _traced_flows(self, node: int, aim: Aim, but: int = NONE) -> Flows:
+        """Only where few of a rack's probes would cross the place, and for loss that is placed by copies. Whole
+        runs that leave none there are placed by how evenly routing spreads them."""
         graph, trial = self._site.graph, self._trials.get(node)
         if self._is_tor(node) or (aim.port != NONE and self._is_tor(graph.peer[aim.port])):
             return ()  # they would all cross one ToR, whose mirror copies each twice
@@ -381,8 +381,11 @@ class Streams:
         while lower < self._site.fabric.first_tor:
             ways *= width(graph, lower := int(graph.peer[ports_of(graph, lower, LOWER)[0]]), UPPER)
         leads = [it for it in (trial.lead, trial.fault) if it is not None and it["events"] > 1] if trial else []
-        is_random = all(it["pattern"] == RANDOM and it["rate"] < GROSS_LOSS for it in leads)
-        return self._traced.through(node, aim, but) if self._traced and is_random and ways > SEARCH_STEP else ()
+        is_placed = all(
+            it["rate"] < GROSS_LOSS and (it["pattern"] == RANDOM or (it["pattern"], it["mode"]) == (OUTAGE, SHOWN))
+            for it in leads
+        )
+        return self._traced.through(node, aim, but) if self._traced and is_placed and ways > SEARCH_STEP else ()
 
     def through(self, node: int, aim: Aim, rate: float, run: int) -> list[Stream]:
         """If one port is suspected, then half go by the others. Pinned ones that cross a bundle get company."""

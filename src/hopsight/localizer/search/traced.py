@@ -9,6 +9,7 @@ import numpy as np
 
 from hopsight.cluster.messages import SORTS, UNMARKED
 from hopsight.localizer.search.aim import Aim
+from hopsight.localizer.tuning import RECENT_S
 from hopsight.plan.site import Site
 from hopsight.topology.graph import DOWN, NONE, UP
 
@@ -16,47 +17,54 @@ FLOWS_KEPT = 1 << 14  # derived: several seconds of what a large fleet's backgro
 MOST_FLOWS = 16  # derived: for one stream, so that each NIC's share of a suspect's probes fits under `nic_cap`
 LEAST_FLOWS = 3  # chosen: fewer would meet too few of a switch's links, and too few hosts
 
+Flows = tuple[tuple[int, int], ...]  # each one's NIC, by the fleet's number, and its key
+
 
 class TracedFlows:
+    """A flow's way down and its reply's way up are kept as two legs, each from the top level to the ToR."""
+
     def __init__(self, site: Site) -> None:
         self._site, self._count, self._random = site, 0, np.random.default_rng(0)
-        self._paths = np.full((2 * site.fabric.levels + 1, FLOWS_KEPT), NONE, np.int32)  # by hop, from the prober's
-        self._flows, self._traffic = np.zeros((FLOWS_KEPT, 2), np.int64), np.zeros(FLOWS_KEPT, np.uint8)
+        self._legs = np.full((site.fabric.levels + 2, 2, FLOWS_KEPT), NONE, np.int32)  # with NONE beyond both ends
+        self._flows, self._family = np.zeros((FLOWS_KEPT, 2), np.int64), np.zeros(FLOWS_KEPT, np.uint8)
         self._families = np.array([traffic.family for traffic in site.probing.classes.values()])
+        self._chosen, self._chosen_at = dict[tuple[int, ...], Flows](), -np.inf
 
-    def add(self, losses: np.ndarray, nics: np.ndarray) -> None:
+    def add(self, losses: np.ndarray, nics: np.ndarray, now: float) -> None:
         """`nics` has the fleet's number for each one's NIC. A flow whose repeat was lost too is left out."""
+        if now > self._chosen_at + RECENT_S:
+            self._chosen, self._chosen_at = {}, now
         which = np.flatnonzero((losses["flags"] == UNMARKED) & (nics >= 0))
         slots, self._count = (self._count + np.arange(len(which))) % FLOWS_KEPT, self._count + len(which)
-        hops = np.arange(len(self._paths) - 1)
-        self._paths[1:, slots] = np.where(hops < losses["hops"][which, None], losses["path"][which][:, hops], NONE).T
+        levels, hops = np.arange(len(self._legs) - 2)[:, None], losses["hops"][which].astype(int)
+        for leg, hop in enumerate((levels, hops - 1 - levels)):
+            self._legs[1:-1, leg, slots] = np.where(2 * levels < hops, losses["path"][which, hop], NONE)
         self._flows[slots, 0], self._flows[slots, 1] = nics[which], losses["key"][which]
-        self._traffic[slots] = losses["traffic"][which]
+        self._family[slots] = self._families[losses["traffic"][which]]
 
-    def through(self, node: int, aim: Aim, but: int = NONE) -> tuple[tuple[int, int], ...]:
-        """The NIC and key of some flows that cross that switch as the aim says, and not `but`; none if too few are
-        known. They are spread over its links, since most of those that were lost may have taken one."""
-        graph = self._site.graph
-        hops, slots = np.nonzero(self._paths[:-1] == node)
-        neighbours = np.array([self._paths[hops - 1, slots], self._paths[hops + 1, slots]])
-        is_like = (hops == graph.level[node] + 1) == (aim.way == DOWN) if aim.way in (DOWN, UP) else hops > 0
-        is_like &= self._families[self._traffic[slots]] == self._families[aim.cell // SORTS]  # each hashes its own way
+    def through(self, node: int, aim: Aim, but: int = NONE) -> Flows:
+        """Some flows that cross that switch as the aim says, and not `but`; none if too few are known. The same are
+        given for RECENT_S. Each family of addresses is hashed its own way."""
+        if (asked := (node, aim.way, aim.port, int(self._families[aim.cell // SORTS]), but)) not in self._chosen:
+            self._chosen[asked] = self._choose(*asked)
+        return self._chosen[asked]
+
+    def _choose(self, node: int, way: int, port: int, family: int, but: int) -> Flows:
+        """The latest, spread over its links, since most of those that were lost may have taken one."""
+        graph, level = self._site.graph, self._site.graph.level[node] + 1
+        legs, slots = np.divmod(np.flatnonzero(self._legs[level] == node), FLOWS_KEPT)
+        neighbours = self._legs[level - 1 : level + 2 : 2, legs, slots]  # above, and below
+        is_like = (self._family[slots] == family) & ((legs == (way == UP)) | (way not in (DOWN, UP)))
         if but != NONE:
-            is_like &= (self._paths[:, slots] != but).all(axis=0)
-        if aim.port != NONE:
-            is_like &= (neighbours == graph.peer[aim.port]).any(axis=0)
+            is_like &= (self._legs[..., slots] != but).all(axis=(0, 1))
+        if port != NONE:
+            is_like &= (neighbours == graph.peer[port]).any(axis=0)
         newest = np.flatnonzero(is_like)[np.argsort((self._count - 1 - slots[is_like]) % FLOWS_KEPT)]
-        for peers in neighbours:
-            newest = newest[_repeats_before(peers[newest]) < self._most_by(node, peers[newest], aim.port)]
-        chosen = self._random.permutation(newest)[:MOST_FLOWS]
-        flows = dict(self._flows[slots[chosen]].tolist())
+        for peers, links in zip(neighbours, np.diff(graph.sides[2 * node :][:3]).tolist(), strict=True):
+            if port == NONE or graph.peer[port] not in peers:
+                newest = newest[_repeats_before(peers[newest]) < 2 * np.ceil(MOST_FLOWS / links)]
+        flows = dict(self._flows[slots[self._random.permutation(newest)[:MOST_FLOWS]]].tolist())
         return tuple(flows.items()) if len(flows) >= LEAST_FLOWS else ()
-
-    def _most_by(self, node: int, peers: np.ndarray, port: int) -> np.ndarray:
-        """How many flows may take its link to each of those: twice that link's share, or all if it is the aim's."""
-        graph = self._site.graph
-        links = np.diff(graph.sides[2 * node :][:3])[(graph.level[peers] > graph.level[node]) * 1]
-        return np.where((port != NONE) & (peers == graph.peer[port]), np.inf, 2 * np.ceil(MOST_FLOWS / links))
 
 
 def _repeats_before(values: np.ndarray) -> np.ndarray:

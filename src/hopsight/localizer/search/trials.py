@@ -94,6 +94,7 @@ class Trials(dict[int, Trial]):
         self._had_queue: set[int] = set()  # everyday congestion makes weak suspects of these again and again
         self._blocked = 0  # links
         self._forgotten: set[int] = set()  # the ports of blocked links, once the screen has been told of them
+        self._had_closed_tops = False
         self._was_late = self._is_short = False  # of work: in this pass so far, and in the one before
         self._work_left, self._passed_at = PASS_WORK, -math.inf
         self._behind_at = -math.inf
@@ -168,6 +169,9 @@ class Trials(dict[int, Trial]):
         new, self._forgotten = [*ports - self._forgotten], ports
         ends = np.unique([graph.owner[new], graph.peer[new]])
         self._screen.forget_loopbacks(ends[ends < len(self._site.fabric)])
+        if evidence.closed_tops and not self._had_closed_tops:
+            self._screen.forget_loopbacks(np.flatnonzero(evidence.is_below_closed))
+        self._had_closed_tops = bool(evidence.closed_tops)
 
     def is_overloaded(self, now: float) -> bool:
         """Whether this localizer has lately fallen behind. It then seeks only loss that is due a page."""
