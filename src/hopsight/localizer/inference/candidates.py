@@ -222,10 +222,14 @@ def _without_probers(known: Known, weighing: Weighing, rows: np.ndarray, work: n
 
 
 def _without_uplinks(known: Known, weighing: Weighing, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
-    """Weighs a ToR without its uplinks as rivals, once a count of its replies has cleared those."""
-    uplinks = known.places.first[weighing.fault["node"]] + SIDE + 2 * LEAVING + UPPER
-    is_due = is_on_every_uplink(known, weighing)
-    return if_clear_of_rivals(weigh(known, weighing.fault, rows, work, uplinks)) if is_due else None
+    """Weighs a ToR without its uplinks as rivals, once a count of its replies has cleared those. One stray
+    loss whose leaf is known would let that link's far end claim all the others."""
+    if not is_on_every_uplink(known, weighing):
+        return None
+    places, node = known.places, int(weighing.fault["node"])
+    far_ends = places.of_port[places.graph.far_port[ports_of(places.graph, node, UPPER)], 0] + ENTERING
+    uplinks = np.append(far_ends, places.first[node] + SIDE + 2 * LEAVING + UPPER)
+    return if_clear_of_rivals(weigh(known, weighing.fault, rows, work, uplinks))
 
 
 def _by_telling_part(known: Known, weighing: Weighing, rows: np.ndarray, work: np.ndarray) -> Weighing | None:

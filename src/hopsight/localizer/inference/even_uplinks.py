@@ -39,19 +39,17 @@ def is_on_every_uplink(known: Known, weighing: Weighing) -> bool:
     cells = [cell for cell in range(places.total.shape[1]) if is_hit.py_func(fault, cell) and not cell & PINNED]
     passed = places.total[places.of_port[ports, 0] + LEAVING][:, cells, RUNS].sum(axis=1)
     lost = float(losses["runs"] @ is_lost)
-    if odds_of_shared_outages(passed, lost, losses["moment"][is_lost]) > RIVAL_ODDS:
-        return True
-    if losses["events"] @ is_lost < ENOUGH:
-        return False
     # Runs that got through with no leaf's copy may all have taken the other links, and hide that much of the gap.
     unseen = places.total[places.first[node] + WAY + UP, cells, RUNS].sum() - passed.sum() - lost
-    return odds_of_even_loss(passed, lost - max(unseen, 0)) > RIVAL_ODDS
+    if odds_of_shared_outages(passed, lost + max(unseen, 0), losses["moment"][is_lost]) > RIVAL_ODDS:
+        return True
+    return bool(losses["events"] @ is_lost >= ENOUGH and odds_of_even_loss(passed, lost - max(unseen, 0)) > RIVAL_ODDS)
 
 
-def odds_of_shared_outages(passed: np.ndarray, lost: float, moments: np.ndarray) -> float:
+def odds_of_shared_outages(passed: np.ndarray, unplaced: float, moments: np.ndarray) -> float:
     """Against the busiest link having had them, by how often the flow that was sent next was lost too. It is another
     flow, so it takes the same link only by chance. A whole switch's outage is still on for about half of the rest."""
-    by_chance = (passed.max() + lost) / (passed.sum() + lost + 1e-9)
+    by_chance = (passed.max() + unplaced) / (passed.sum() + unplaced + 1e-9)
     if passed.sum() < ENOUGH * len(passed) or by_chance >= LARGE_SHARE:
         return -np.inf
     too, spared = (np.count_nonzero(moments & fate) for fate in (NEXT_LOST, NEXT_SPARED))
