@@ -443,7 +443,7 @@ class Streams:
             elif lower < switches and self._can_loop(lower):
                 streams.append(Stream(ZIGZAG, lower, rate / (2 - (trial.wait is Wait.rival)), aim.cell, run))
             elif not self._can_loop(node):
-                streams += self._through_twins(node, aim, rate, run)
+                streams += self._through_twins(node, aim, round_rate, run)
             if not aim.cell & PINNED and lower == node and self._can_loop(node):
                 streams.append(Stream(BOUNCED, node, rate, aim.cell, run))
         is_at_hosts = self._is_tor(node) and rival == node and aim.way == DOWN and trial.wait is Wait.rival
@@ -472,10 +472,10 @@ class Streams:
         graph = self._site.graph
         peer = self._random.choice(graph.peer[ports_of(graph, node, aim.side)].tolist())
         twins = graph.peer[ports_of(graph, peer, 1 - aim.side)].tolist() if peer < len(self._site.fabric) else []
-        if len(twins := [twin for twin in twins if node != twin < len(self._site.fabric)]) <= CONTROL_TORS:
-            return []
-        twins, like = self._random.sample(twins, CONTROL_TORS), Aim(aim.way, aim.cell & ~PINNED)
-        return [self.aimed(twin, like, min(rate / CONTROL_TORS, 2 * WATCH_RATE), run) for twin in twins]
+        twins = [twin for twin in twins if node != twin < len(self._site.fabric)]
+        twins, like = self._random.sample(twins, min(len(twins), CONTROL_TORS)), Aim(aim.way, aim.cell & ~PINNED)
+        rate = min(rate, CONTROL_TORS * 2 * WATCH_RATE)  # twice what a policed mirror leaves the suspect
+        return [self.aimed(twin, like, rate / len(twins), run) for twin in twins]
 
     def _may_die_as_they_turn(self, trial: Trial, peer: int) -> bool:
         """Heavy loss of the loopbacks that turn at a link's lower end. Only others that turn there can clear it."""
