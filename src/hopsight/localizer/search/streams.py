@@ -47,6 +47,7 @@ from hopsight.localizer.tuning import (
     SOUGHT,
     TEST_RATE,
     WATCH_RATE,
+    WIDE_MARGIN,
 )
 from hopsight.plan.rounds import RUN
 from hopsight.topology.domains import domain_at
@@ -245,7 +246,7 @@ class Streams:
         if trial.is_everyday:
             return budget.everyday_rate
         if trial.is_promising:
-            return np.inf
+            return 2 * WATCH_RATE if self._awaits_twins(trial) else np.inf
         if self._site.graph.level[trial.node] <= 0:
             return budget.top_rate
         return budget.dosed_rate if trial.stage is not Stage.quiet and now - trial.began_at > FIRST_DOSE_S else np.inf
@@ -442,8 +443,8 @@ class Streams:
                 streams += beside
             elif lower < switches and self._can_loop(lower):
                 streams.append(Stream(ZIGZAG, lower, rate / (2 - (trial.wait is Wait.rival)), aim.cell, run))
-            elif not self._can_loop(node):
-                streams += self._through_twins(node, aim, round_rate, run)
+            elif not self._can_loop(node) and trial.lead is not None and trial.lead["rate"] < GROSS_LOSS:
+                streams += self._through_twins(node, aim, np.inf if self._awaits_twins(trial) else round_rate, run)
             if not aim.cell & PINNED and lower == node and self._can_loop(node):
                 streams.append(Stream(BOUNCED, node, rate, aim.cell, run))
         is_at_hosts = self._is_tor(node) and rival == node and aim.way == DOWN and trial.wait is Wait.rival
@@ -465,6 +466,14 @@ class Streams:
         elif run == SHORT_RUN and aim.way == BOUNCE:
             streams.append(Stream(ROUTED, node, rate, aim.cell, run))
         return streams
+
+    def _awaits_twins(self, trial: Trial) -> bool:
+        """Whether only a whole layer rivals a switch above the racks that no loopback visits. Few of its controls may
+        cross that layer, and its own traced flows would outweigh them."""
+        has_enough = trial.lead is not None and trial.lead["events"] > ENOUGH / WIDE_MARGIN
+        is_unlooped = trial.node < self._site.fabric.first_tor and not self._can_loop(trial.node)
+        is_rivalled = has_enough and is_unlooped and trial.wait is Wait.rival and trial.rival == NONE
+        return bool(is_rivalled and self._traced_flows(trial.node, trial.aim))
 
     def _through_twins(self, node: int, aim: Aim, rate: float, run: int) -> list[Stream]:
         """Routed probes that meet its neighbours on the aim's side, and come to them by other switches. The
