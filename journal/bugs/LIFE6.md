@@ -16,4 +16,6 @@ About 31 s after that link was shut the alert resolved, though the loss went on.
 
 **Later.** In an independent rerun the false all-clear was gone, but 2 alerts of 7 still narrowed to the sound link. That has no test.
 
+**For the whole ToR.** That rule held only for a fault on one link. Once such a ToR was paged promptly, as a whole, its alert resolved in the same way. It now holds for both.
+
 **Since details are [measured](../arms.md).** The narrowing was reproduced by hand: in the 3 s before a mirror counts as silent, the probes that came by its link counted as spared. A link whose far end has been silent for 1 s is now in no arm, and an alert for a switch is not narrowed while all its other links are so. It was not run again on real processes.

@@ -193,7 +193,9 @@ class Evidence:
             return True
         if node < self.site.fabric.first_tor and self.can_loop[node] and self._leads_nowhere(node, now):
             return True
-        if port == NONE or graph.far_port[port] == NONE:
+        if port == NONE:
+            return not self.can_loop[node] and self._is_reached_only_unseen(node, now)
+        if graph.far_port[port] == NONE:
             return False
         peer = int(graph.peer[port])
         if (peer in self.unreachable and self.is_away(peer, now)) or self.is_dead(now, peer):
@@ -207,7 +209,8 @@ class Evidence:
         counted, but those that it drops with their copies are not put on it."""
         graph = self.site.graph
         ports = np.array(ports_of(graph, node, UPPER), np.int64)
-        if node < self.site.fabric.first_tor or (is_heard := self.mirrors.is_heard(now)[graph.peer[ports]]).all():
+        is_tor = self.site.fabric.first_tor <= node < len(self.site.fabric) and graph.level[node] > 0
+        if not is_tor or (is_heard := self.mirrors.is_heard(now)[graph.peer[ports]]).all():
             return False
         rates = self.places.summed_rates(self.places.of_port[ports[is_heard], 0] + ENTERING, PROBES, now)
         return bool(rates.sum() < 1)
