@@ -443,8 +443,8 @@ class Streams:
                 streams += beside
             elif lower < switches and self._can_loop(lower):
                 streams.append(Stream(ZIGZAG, lower, rate / (2 - (trial.wait is Wait.rival)), aim.cell, run))
-            elif not self._can_loop(node) and trial.lead is not None and trial.lead["rate"] < GROSS_LOSS:
-                streams += self._through_twins(node, aim, np.inf if self._awaits_twins(trial) else round_rate, run)
+            elif not self._can_loop(node):
+                streams += self._through_twins(trial, aim, np.inf if self._awaits_twins(trial) else round_rate, run)
             if not aim.cell & PINNED and lower == node and self._can_loop(node):
                 streams.append(Stream(BOUNCED, node, rate, aim.cell, run))
         is_at_hosts = self._is_tor(node) and rival == node and aim.way == DOWN and trial.wait is Wait.rival
@@ -475,13 +475,18 @@ class Streams:
         is_rivalled = has_enough and is_unlooped and trial.wait is Wait.rival and trial.rival == NONE
         return bool(is_rivalled and self._traced_flows(trial.node, trial.aim))
 
-    def _through_twins(self, node: int, aim: Aim, rate: float, run: int) -> list[Stream]:
+    def _through_twins(self, trial: Trial, aim: Aim, rate: float, run: int) -> list[Stream]:
         """Routed probes that meet its neighbours on the aim's side, and come to them by other switches. The
-        suspect's own are most of what those neighbours get, so nothing else shows that they do not all lose alike."""
-        graph = self._site.graph
+        suspect's own are most of what those neighbours get, so nothing else shows that they do not all lose alike.
+        A few twins get them only once that has held up many random losses: whole runs are placed there by how evenly
+        routing spreads them."""
+        graph, node, lead = self._site.graph, trial.node, trial.lead
         peer = self._random.choice(graph.peer[ports_of(graph, node, aim.side)].tolist())
         twins = graph.peer[ports_of(graph, peer, 1 - aim.side)].tolist() if peer < len(self._site.fabric) else []
         twins = [twin for twin in twins if node != twin < len(self._site.fabric)]
+        is_needed = lead is not None and lead["pattern"] == RANDOM and lead["events"] > ENOUGH and trial.rival == NONE
+        if lead is None or lead["rate"] > GROSS_LOSS or not (is_needed or len(twins) > CONTROL_TORS):
+            return []
         twins, like = self._random.sample(twins, min(len(twins), CONTROL_TORS)), Aim(aim.way, aim.cell & ~PINNED)
         rate = min(rate, CONTROL_TORS * 2 * WATCH_RATE)  # twice what a policed mirror leaves the suspect
         return [self.aimed(twin, like, rate / len(twins), run) for twin in twins]
