@@ -444,7 +444,7 @@ class Streams:
             elif lower < switches and self._can_loop(lower):
                 streams.append(Stream(ZIGZAG, lower, rate / (2 - (trial.wait is Wait.rival)), aim.cell, run))
             elif not self._can_loop(node):
-                streams += self._through_twins(trial, aim, np.inf if self._awaits_twins(trial) else round_rate, run)
+                streams += self._through_twins(trial, aim, rate, run)
             if not aim.cell & PINNED and lower == node and self._can_loop(node):
                 streams.append(Stream(BOUNCED, node, rate, aim.cell, run))
         is_at_hosts = self._is_tor(node) and rival == node and aim.way == DOWN and trial.wait is Wait.rival
@@ -470,7 +470,8 @@ class Streams:
     def _awaits_twins(self, trial: Trial) -> bool:
         """Whether only a whole layer rivals a switch above the racks that no loopback visits. Few of its controls may
         cross that layer, and its own traced flows would outweigh them."""
-        has_enough = trial.lead is not None and trial.lead["events"] > ENOUGH / WIDE_MARGIN
+        lead = trial.lead
+        has_enough = lead is not None and lead["pattern"] == RANDOM and lead["events"] > ENOUGH / WIDE_MARGIN
         is_unlooped = trial.node < self._site.fabric.first_tor and not self._can_loop(trial.node)
         is_rivalled = has_enough and is_unlooped and trial.wait is Wait.rival and trial.rival == NONE
         return bool(is_rivalled and self._traced_flows(trial.node, trial.aim))
@@ -484,12 +485,15 @@ class Streams:
         peer = self._random.choice(graph.peer[ports_of(graph, node, aim.side)].tolist())
         twins = graph.peer[ports_of(graph, peer, 1 - aim.side)].tolist() if peer < len(self._site.fabric) else []
         twins = [twin for twin in twins if node != twin < len(self._site.fabric)]
-        is_needed = lead is not None and lead["pattern"] == RANDOM and lead["events"] > ENOUGH and trial.rival == NONE
-        if lead is None or lead["rate"] > GROSS_LOSS or not (is_needed or len(twins) > CONTROL_TORS):
-            return []
-        twins, like = self._random.sample(twins, min(len(twins), CONTROL_TORS)), Aim(aim.way, aim.cell & ~PINNED)
-        rate = min(rate, CONTROL_TORS * 2 * WATCH_RATE)  # twice what a policed mirror leaves the suspect
-        return [self.aimed(twin, like, rate / len(twins), run) for twin in twins]
+        is_random = lead is not None and lead["pattern"] == RANDOM and lead["rate"] < GROSS_LOSS
+        is_held_up = lead is not None and lead["events"] > ENOUGH and trial.rival == NONE
+        if twins and is_random and self._awaits_twins(trial):  # a twin with no traced flows gets few of a rack's
+            twins, each = self._random.choices(twins, k=2 * CONTROL_TORS), FULL_RATE / CONTROL_TORS
+        elif len(twins) > CONTROL_TORS:
+            twins, each = self._random.sample(twins, CONTROL_TORS), min(rate / CONTROL_TORS, 2 * WATCH_RATE)
+        else:
+            twins, each = twins * bool(is_random and is_held_up), min(2 * rate, FULL_RATE / CONTROL_TORS)
+        return [self.aimed(twin, Aim(aim.way, aim.cell & ~PINNED), each, run) for twin in twins]
 
     def _may_die_as_they_turn(self, trial: Trial, peer: int) -> bool:
         """Heavy loss of the loopbacks that turn at a link's lower end. Only others that turn there can clear it."""
