@@ -16,6 +16,29 @@ The run could not be judged, since the lab could not write down 18 million of th
 | "All the switches of the next layer lose alike" was never ruled out | a leaf with 70 placed losses stood at a margin of 4, where 8 is needed. Zigzags do that job elsewhere |
 | Outages of replies at a ToR could not be told from one uplink's | 8 of 8 were missed. The count by uplink needs about 160,000 runs at 1% |
 
+## What each idea gained
+
+The ideas were added in this order, and each was measured as it came, mostly on a few simulated faults drawn from that drill's. The seeds were also those that it was developed on, unless it says otherwise.
+No idea was switched off again afterwards. A small run has 3 pods of 50 racks, 8 planes and a large fleet's budget.
+
+| idea | before | after |
+| --- | --- | --- |
+| Probers stop their loopbacks, and the links below closed top switches are forgotten | 0.85 to 1.26 cores for a cell; 2,700 orders | 0.1 above the pods, and 0.2 to 0.5 for 16 pods; about 150 orders. At full size the lab kept its ground truth |
+| Losses of loopbacks that died at the top are dropped | 15 spines were suspects for 15 s, and took 120,000 marked probes a second | at most two were |
+| Traced flows | at full size, 6 of 6 spines at 0.1% were late | none was, in a run that also had the next three ideas |
+| Routed controls through a suspect's twins | 2 of 3 leaves and 3 of 7 ToRs that lost 0.1% of replies or probes were late, over 20 pods | 0 of 15 in two small runs |
+| The same for a few twins | a ToR that ate 5% was unpaged after 8 s, on 3 seeds of 3 | paged in 0.9 to 1.3 s |
+| The next flow's fate, for outages of replies | 0 of 4 in time | 4 of 4 on that seed, but about one in five of others still took over 10 s |
+| The uplinks' far ends are cleared with them | | 36 of 36 on four unused seeds, the slowest in 6.1 s |
+| Flows spread over each side's links, and routed probes clear a link's far end | 5 of 9 links above the leaves | 9 of 9 |
+| A ToR's replies stand for its way up | no switch read `healthy` | 97% of the ToRs at a tenth of the size, until a prober was killed |
+
+With all but the last changes to the controls, 16 pods with a cell's share of the marked probes paged 20 of 20 faults in time on an unused seed, with a median of 3.3 s.
+
+**Neither drill has passed.** Each was run once, half way, on a machine with two or three times as much work as cores. `tenth-no-tunnels` paged 29 of 30 in time, and `larkfield-no-tunnels` 187 of 300,
+with no false alert. There the localizers made about half of their passes, and the late faults were nearly all at ToRs. Three alerts resolved late, and one gave four times the rate.
+After a prober's restart no ToR read `healthy` again; that is mended.
+
 ## What was tried and dropped
 
 - **Testing only a sample of 64 of the hopeless links.** It cut the orders from 2,700 to 150, but a cell still took 0.4 to 0.5 cores, two fifths of that in reviewing those links. They are now forgotten.
@@ -28,4 +51,7 @@ The run could not be judged, since the lab could not write down 18 million of th
 ## Not done
 
 - **Switches above the racks do not earn `healthy`.** Most of what they carry is east-west, and no routed probe goes that way.
+- **The topology cannot state that a switch ends no IP-in-IP.** A wide fabric learns it in under 2 s. And a switch to which no loopback is ever sent would lose the links' states, by which a dead leaf is found.
+- **One leaf without it still hides its ToRs** ([N110](bugs/N110.md)). Where one leaf joins a spine to a ToR, its layer could simply be left out, and the path would still be known. The writer, the join and the sizes of probes all count on a layer for each hop.
+- A whole tier of leaves or ToRs without it is still learnt link by link, which a large fleet cannot afford.
 - The probes that are freed go to nothing else. A ToR's trial is limited by its mirror, and not by the probers.

@@ -482,7 +482,7 @@ class Streams:
         A few twins get them only once that has held up many random losses: whole runs are placed there by how evenly
         routing spreads them."""
         graph, node, lead = self._site.graph, trial.node, trial.lead
-        peer = self._random.choice(graph.peer[ports_of(graph, node, aim.side)].tolist())
+        peer = int(graph.peer[ports_of(graph, node, aim.side)].min())
         twins = graph.peer[ports_of(graph, peer, 1 - aim.side)].tolist() if peer < len(self._site.fabric) else []
         twins = [twin for twin in twins if node != twin < len(self._site.fabric)]
         is_random = lead is not None and lead["pattern"] == RANDOM and lead["rate"] < GROSS_LOSS
