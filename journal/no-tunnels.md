@@ -28,6 +28,7 @@ No idea was switched off again afterwards. A small run has 3 pods of 50 racks, 8
 | Traced flows | at full size, 6 of 6 spines at 0.1% were late | none was, in a run that also had the next three ideas |
 | Routed controls through a suspect's twins | 2 of 3 leaves and 3 of 7 ToRs that lost 0.1% of replies or probes were late, over 20 pods | 0 of 15 in two small runs |
 | The same for a few twins | a ToR that ate 5% was unpaged after 8 s, on 3 seeds of 3 | paged in 0.9 to 1.3 s |
+| A leaf that awaits its controls gets 4,000 probes a second, and they 32,000 | unpaged after 10 s, where its twins have no traced flows | 5.5 to 6.6 s on four seeds, three of them unused. With 48,000, and only after 10 losses, it was late again |
 | The next flow's fate, for outages of replies | 0 of 4 in time | 4 of 4 on that seed, but about one in five of others still took over 10 s |
 | The uplinks' far ends are cleared with them | | 36 of 36 on four unused seeds, the slowest in 6.1 s |
 | Flows spread over each side's links, and routed probes clear a link's far end | 5 of 9 links above the leaves | 9 of 9 |

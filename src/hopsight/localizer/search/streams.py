@@ -47,7 +47,6 @@ from hopsight.localizer.tuning import (
     SOUGHT,
     TEST_RATE,
     WATCH_RATE,
-    WIDE_MARGIN,
 )
 from hopsight.plan.rounds import RUN
 from hopsight.topology.domains import domain_at
@@ -471,7 +470,7 @@ class Streams:
         """Whether only a whole layer rivals a switch above the racks that no loopback visits. Few of its controls may
         cross that layer, and its own traced flows would outweigh them."""
         lead = trial.lead
-        has_enough = lead is not None and lead["pattern"] == RANDOM and lead["events"] > ENOUGH / WIDE_MARGIN
+        has_enough = lead is not None and lead["pattern"] == RANDOM and lead["events"] > LEAST_EVENTS
         is_unlooped = trial.node < self._site.fabric.first_tor and not self._can_loop(trial.node)
         is_rivalled = has_enough and is_unlooped and trial.wait is Wait.rival and trial.rival == NONE
         return bool(is_rivalled and self._traced_flows(trial.node, trial.aim))
@@ -488,7 +487,7 @@ class Streams:
         is_random = lead is not None and lead["pattern"] == RANDOM and lead["rate"] < GROSS_LOSS
         is_held_up = lead is not None and lead["events"] > ENOUGH and trial.rival == NONE
         if twins and is_random and self._awaits_twins(trial):  # a twin with no traced flows gets few of a rack's
-            twins, each = self._random.choices(twins, k=2 * CONTROL_TORS), FULL_RATE / CONTROL_TORS
+            twins, each = self._random.choices(twins, k=2 * CONTROL_TORS), 2.0 * WATCH_RATE
         elif len(twins) > CONTROL_TORS:
             twins, each = self._random.sample(twins, CONTROL_TORS), min(rate / CONTROL_TORS, 2 * WATCH_RATE)
         else:
