@@ -34,3 +34,8 @@ On `tenth-production`, simulated with seed 83900301, old and new both passed, an
   A switch whose marked losses are past background by odds of 12, and that no known fault explains, now reads `partial` for 30 s.
 - **12,000 switches** were not run. There a ToR gets half the baseline, and a cell has fewer places.
 - **Links that lose 0.1%** have no slow count yet.
+
+## What it broke
+
+A sound leaf that had seemed to lose a few of a faulty ToR's probes read `partial` for all of those 30 s, though the ToR was proved a moment later.
+At ten times the background that left 10% of the sound switches' readings not healthy. A neighbour's proof now lifts this doubt as it does the louder one, and the next weighing renews it if the losses are still unexplained.

@@ -430,6 +430,7 @@ class Trials(dict[int, Trial]):
         for peer in self._site.graph.peer[all_ports_of(self._site.graph, node)].tolist():
             if peer < self._site.nodes:
                 self.doubted_at[peer] = min(self.doubted_at[peer], now - ACTIVE_S + RECENT_S)
+                self.quietly_lost_at[peer] = min(self.quietly_lost_at[peer], now - QUIET_S + RECENT_S)
             if peer in self:
                 self[peer].weighed = 0
                 for followed in self[peer].faults if self[peer].rival == node else ():
