@@ -12,7 +12,7 @@ from hopsight_lab.checks.load import marked_per_nic, probe_rates
 from hopsight_lab.checks.matching import names
 from hopsight_lab.checks.reach import visited_by_loopbacks
 from hopsight_lab.record.record import CONDITIONS, SWITCHED_OFF, Episode, Fault, Reading, Record
-from hopsight_lab.scenario.schema import HostTrouble, MirrorTrouble, SwitchFault
+from hopsight_lab.scenario.schema import HostTrouble, MirrorTrouble, Shape, SwitchFault
 
 LONGEST_GAP_S = 3
 READ_AFTER_END_S = 13
@@ -40,17 +40,20 @@ def never_falsely_healthy(record: Record) -> Iterator[str]:
         for own, its in fabrics
         for start, end in (its.no_alerts if record.is_strict else its.all_analyzers | its.all_probers).joined()
     ]
+    families = shape.families if isinstance(shape := record.scenario.fabric, Shape) else (4, 6)
     for reading in record.coverage:
         if (now := reading.seen_at) < 0:
             continue
         healthy = everything - reading.not_healthy - reading.unlisted
         unseen = set(record.layout.unmirrored if now >= NOTICE_S else ())
-        unmirrored = set(record.layout.unmirrored)
+        unmirrored, unseen_in = set(record.layout.unmirrored), {family: set[str]() for family in families}
         for silence in record.mirrors_off:
             if _is_within(reading, downtime.deadline(silence.start, NOTICE_S), silence.end):
-                (unmirrored if silence.spec.family else unseen).update(silence.switches)  # the other is still seen
+                (unmirrored if silence.spec.family else unseen).update(silence.switches)
+                unseen_in.get(silence.spec.family or 0, set()).update(silence.switches)
             if record.is_strict and _is_within(reading, silence.start + NOTICE_S, silence.end):
                 unmirrored |= silence.switches
+        unseen |= set.intersection(*unseen_in.values())  # until then, another family is still seen
         unwatched = set().union(*(own for own, start, end in dark if _is_within(reading, start, end)))
         for wrong, why in (
             (unseen - reading.unobserved - (reading.faulty & alerted), "has no mirror but is not called unobserved"),

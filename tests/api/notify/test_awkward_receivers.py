@@ -41,6 +41,7 @@ class Run:
         self.monotonic = self.time = lambda: self.now
         self.sleep = self.wait
         self.accepted: dict[str, float] = {}  # first, in that order
+        self.accepted_before: set[str] = set()  # by the word of a stored record
         self.last_accepted: str | None = None
         self.history: list[str] = []  # those that it accepted as that, and so not as their switch's present state
         self.asked_at = -1.0
@@ -83,6 +84,10 @@ class Run:
             )
         if "event" in data:
             assert json.loads(body)["type"] == f"history.{data['event']['state']}" and "state" not in data
+            later = [each for each in self._events[data["event"]["seq"] :] if each.switch == data["event"]["switch"]]
+            ends = [each for each in later if each.state in ("resolved", "firing") or event.endswith("resolved")]
+            had = {*self.accepted, *self.accepted_before}
+            assert event not in (*had, *self.history) and names_of(ends) & had
             self.history.append(event)
         else:
             self.accepted.setdefault(event, self.now)
@@ -431,6 +436,7 @@ def test_what_ebbdb235_had_set_aside_is_still_sent(run, monkeypatch):
         if not world.progress.position:
             stored = SimpleNamespace(value=json.dumps(old).encode(), version=0)
             world.progress = Deliveries(SimpleNamespace(read=lambda *_: ([stored], []))).read("hook")
+            world.accepted_before = {"b updated", "c resolved"}
         return world.progress
 
     monkeypatch.setattr(Run, "read", read)

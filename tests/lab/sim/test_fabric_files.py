@@ -165,6 +165,14 @@ def test_a_link_that_no_other_can_be_compared_with_is_not_told_from_its_switch(n
         assert {(cause.kind, *cause.switches) for cause in page.either.causes} == {("link", *link), ("fault", link[0])}
 
 
+@pytest.mark.parametrize("peer", [None, "svc2"])
+def test_a_page_that_comes_before_the_link_behind_a_dark_mirror_is_weighed_lists_both_causes(peer) -> None:
+    fault, dark = {"at": 4, "kind": "loss", "peer": peer}, {"at": 0, "kind": "mirror_off", "switch": "svc1"}
+    page = run_on("two-probers-each-under-own-leaf", 7, fault | EATS_FROM_ABOVE, dark, seed=3).firing[0]
+    causes = {(cause.kind, *cause.switches) for cause in page.either.causes}
+    assert causes == {("link", "spine1", "svc2"), ("fault", "spine1")}
+
+
 def test_a_dead_member_that_no_loopback_takes_is_not_called_slight_nor_a_full_queue() -> None:
     fault = {"at": 10, "kind": "loss", "switch": "spine1", "peer": "leaf2", "member": 1, "stage": "ingress", "rate": 1}
     claims = run_on("parallel-links", 16, fault, seed=105).claims

@@ -1,8 +1,11 @@
 """Fabrics with IPv6, alone and beside IPv4."""
 
+from dataclasses import replace
+
 import pytest
 
 from hopsight_lab.checks.catalogue import problems_in
+from hopsight_lab.checks.coverage import never_falsely_healthy
 from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.findings import findings_of
@@ -57,6 +60,13 @@ def test_a_family_that_is_not_mirrored_is_not_said_to_be_spared_and_leaves_no_sw
     record = simulate({"at": 0, "kind": "mirror_off", "switch": "*", "family": 6}, LOSS)
     assert {(alert.switch, alert.traffic_class) for alert in record.claims} == {("leaf-0-1", None)}
     assert not_healthy_at_the_end(record) == {*record.layout.switches}
+
+
+def test_a_switch_whose_only_family_is_not_mirrored_must_be_called_unobserved():
+    record = simulate({"at": 0, "kind": "mirror_off", "switch": "*", "family": 6}, families=[6])
+    assert not [*never_falsely_healthy(record)]
+    record.coverage[:] = [replace(each, unobserved=frozenset(), partial=each.not_healthy) for each in record.coverage]
+    assert "is not called unobserved" in next(never_falsely_healthy(record))
 
 
 @pytest.mark.parametrize("switch", ["*", "leaf-0-0", "tor-1-1"])
