@@ -409,3 +409,25 @@ By reading only, up to `27926047`, and `test_fabric_files` after it.
 
 Not yet read by a second person. In `test_swept_seeds` an update after the scenario's end listed three damaged probes that were sent as the record stopped, so the wire had no row for them.
 `alert_evidence` no longer counts such probes as wrong, if the alert's fault lasted to the end and the alert came after it. It still demands two that the wire bears out. This is looser: a wrong probe that was not sampled would pass there too.
+
+## A second reading of the checkers and tests, up to `1950147c`
+
+By someone who wrote none of them. What this reader then changed only adds demands, and has had no reading of its own.
+
+| change | verdict | done about it |
+| --- | --- | --- |
+| `precision.listed_links_true` | looser: a sound link passes as a part if the part also lists its switch, and that has any fault on no link, even one chip's | the two tests that were written for this check use the old rule again, as `listed_links_all_faulty`, and pass. Other runs keep the looser one |
+| `never_falsely_healthy`, a mirror that is off for one family | looser: `unobserved` was not demanded even if the fabric has no other family | it is demanded once every family is dark, with a test. While one is seen, only "not healthy" is demanded. A fabric from a file is taken to have both |
+| `Record.is_hidden` | as strict without `family`. With it, it excuses only a fault of that same family | |
+| `test_fabric_files`, the only link that is mirrored | looser: its seed now takes the branch with no causes | a new test demands both causes, for a fault of the link and of the switch. Of seeds 1 to 3 only the third gives such a page, and it uses that |
+| `test_sound_gear`, a spine that goes off | looser at 40%, where nobody is paged for the twin's black hole in 7 s. The old demand holds only at 50% | neither switch may read healthy, at either rate |
+| the webhooks' harness, `history.*` | looser: nothing demanded that it comes once, and after its alert's end | put back. The test of an old record says which events had been accepted |
+| `test_rate`, copies that were lost | tighter on the counts. Its interval must hold the draw's own share, and no longer 3%, so it does not test the interval. The test of a gap that is over is new | |
+| `checks/either.py` | looser, as described: more pages for sound gear pass. So does any warning that lists a queue which drops more than the quiet rate. A mirror that is off for one family counts as off | not changed |
+| `checks/notices.py` | looser than described: `last_hop_loss` at the partner and `ambiguous_loss` at a twin pass for a fault of any kind or rate | not changed |
+| `answers/draw.py` | looser: that fault is due no alert, since no probe meets it | not changed |
+| `checks/load.py`, `injection.py` | `probe_load` checks nothing in a fabric with no NICs, and a fault of one family may go unmet, as one of one queue may. Older scenarios are judged as before | |
+| the known failures of N26 and TRU20 | each moved to a new test of other seeds, and the old test must now pass. FLEET1 and FLEET2 are new tests | |
+| `test_look_alikes`, `test_stops`, `test_sound_switches`, `test_cut_off_pod`, `test_same_packets`, `test_port_numbers`, `test_relapses` | as exact, by reading. A dead ToR's page lists one more cause | |
+
+`test_nor_are_they_clear_if_both_links_are_shut` was not read.

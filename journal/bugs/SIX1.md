@@ -14,4 +14,7 @@ The link reads as dead and not as shut, so some routed probes seemed to die on i
 **`ipv6:83800003`.** leaf-2-1 drops 0.1% of what comes down, with its copies. At 6.1 s chip 2 of spine-1-0 gets a warning. That chip has only the link to that leaf, and a shut link to a border.
 The losses that were read are nearly all loopbacks bound for that leaf.
 
-**Next.** Cut each down with `hopsight sweep replay`, and try it with `families: [4]`.
+**At `1950147c`** both runs were replayed whole, and neither has a false alert. Nothing was mended for them, and the draws have moved since, so this may be luck and the bug stays open.
+Each still fails for a late page. In the first, bursts of 0.1% of IPv4 at leaf-0-0 took 12.1 s. In the second, loss of 1,400-byte packets up from tor-2-0 met no probe and was never paged: compare [B-V2](B-V2.md).
+
+**Next.** Replay them at `a7ac82e7`, cut each down there, and try it with `families: [4]` and on other seeds.
