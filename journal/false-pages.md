@@ -36,3 +36,9 @@ The older rules for echoes, in `located.py` and `controls.py`, were kept: they a
 
 None of them lowers a bar of `proof.check`. They thin the rivals' losses to two rows of a kind and search less for other explanations, so the controls that read the whole log matter more there.
 Two compiled loops in `nearby.py` read the threshold themselves, so the variant `large-fleet` had never run their rules. They are now told.
+
+## A far end that was cleared by probes whose losses were too old
+
+A ToR ate 0.1% of its probes. Its loopbacks went by one leaf until half a second before they went by the other, whose link to the ToR was then paged (seed 63500002 in `test_changing_topology.py`).
+The ToR's other link seemed spared: its count of probes fades slowly, but its losses were read for only the last half second. The far end must now also be clear by the half second before, if that has ten losses or more, against e times the probes.
+A wait for the far end's own trial did nothing, since that trial had just been counted afresh. The ToR's long wait before this, while only one leaf carried its loopbacks, is unchanged.

@@ -91,9 +91,23 @@ def _are_not_far_ends(evidence: Evidence, weighing: Weighing, is_shared: np.ndar
     # Links to other switches with a proved fault accuse the far end, so it may also be cleared by the rest alone.
     for hidden_from in (max(LOUD, WIDE_MARGIN * fault["rate"]), fault["rate"] / WIDE_MARGIN):
         share, in_view = _other_links_in_view(evidence, fault, rows["at"][0], now, hidden_from)
-        if is_far_end_clear(known, fault, rows, weighing.hops, share * events * is_shared, in_view, is_tor):
-            return True
+        in_sight = share * events * is_shared
+        if is_far_end_clear(known, fault, rows, weighing.hops, in_sight, in_view, is_tor):
+            # Counts of probes fade slowly, so the other links may seem spared by probes whose losses are older.
+            older = _losses_just_before(evidence, fault, rows["at"][0], now, hidden_from)
+            if len(older) < ENOUGH / WIDE_MARGIN or is_far_end_clear(
+                known, fault, rows, weighing.hops, math.e * in_sight, older, is_tor
+            ):
+                return True
     return False
+
+
+def _losses_just_before(evidence: Evidence, fault: np.void, since: float, now: float, hidden_from: float) -> np.ndarray:
+    """Those of the round before the ones that `_other_links_in_view` gives, dated as if they were of that time."""
+    logged = _other_links_in_view(evidence, fault, since - RECENT_S, now, hidden_from)[1]
+    older = take(logged, np.flatnonzero(logged["at"] < since - RECENT_S)).copy()
+    older["at"] = since
+    return older
 
 
 def _are_not_one_neighbours(
