@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.evidence.known import Known, changed, on_port
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, take
@@ -14,7 +15,7 @@ from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.one_link import as_link
 from hopsight.localizer.inference.patterns import FLOWS, QUEUE
 from hopsight.localizer.inference.weigh import Weighing, weigh
-from hopsight.localizer.tuning import ENOUGH, NARROW_COST, RIVAL_ODDS, TINY_SHARE
+from hopsight.localizer.tuning import ENOUGH, LARGE_SHARE, NARROW_COST, RIVAL_ODDS, TINY_SHARE
 from hopsight.topology.graph import NONE, Graph, ports_of, side_of
 from hopsight.topology.side_links import all_ports_of
 
@@ -59,9 +60,17 @@ def one_link_of(
     port = port if port in split.ports else split.ports[0]
     rows = _without_other_links(wide, rows, port, split.stage)
     found = best_weighing(known, int(fault["node"]), rows, work=work) if len(rows) else None
-    if found and found.fault["port"] != port and len(split.ports) > 1:  # what is left of another's losses fits best
+    # What is left of another link's losses may fit best. So may a wider place, if no rate can tell it from the link.
+    if found and found.fault["port"] != port and (len(split.ports) > 1 or _damages_more_than_counted(wide)):
         found = _weigh_link(known, wide, rows, work, port, split.stage)
     return (found, False) if found and found.fault["port"] == port else (wide, bool(fault["events"] < ENOUGH))
+
+
+def _damages_more_than_counted(wide: Weighing) -> bool:
+    """Whether it seems to damage nearly every probe. Damaged probes are logged before they are counted, so the rate
+    of a wider place may then reach 1 as well, although its other links spare theirs."""
+    is_damaged = wide.rows["loss"]["flags"] & CORRUPTED > 0
+    return bool(wide.fault["rate"] > LARGE_SHARE and wide.shares @ is_damaged > wide.shares.sum() / 2)
 
 
 def _weigh_link(
