@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (95)
+## Open, or partly fixed (94)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -21,7 +21,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none (partly fixed) | late or missed | `lab/sim/test_open_details.py` |
 | [FAB4](FAB4.md) | Below a switch that corrupts everything, a second corrupting switch is not paged (partly fixed) | late or missed | `lab/sim/test_retests.py` |
 | [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
-| [FAB12](FAB12.md) | A port that corrupts everything is first paged as its switch (partly fixed) | other | `lab/sim/test_retests.py` |
 | [FLEET1](FLEET1.md) | Quiet loss towards a rack of two NICs is paged late | late or missed | `lab/sim/test_fabrics.py` |
 | [FLEET2](FLEET2.md) | A bare rail that drops before it copies is not always told from its prober (partly fixed) | late or missed | `lab/sim/test_fabrics.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
@@ -103,7 +102,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (931)
+## Fixed (932)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -292,6 +291,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FAB8](FAB8.md) | A link from a leaf to a ToR that drops every full-size packet is paged late | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [FAB9](FAB9.md) | At a headroom of 1, a server's port that drops all large packets is not paged | wrong answer | `lab/sim/test_heavy_loss_still_missed.py` |
 | [FAB11](FAB11.md) | One spine's port that drops full-size packets pages the whole sound border | wrong answer | `lab/sim/test_full_size_packets.py` |
+| [FAB12](FAB12.md) | A port that corrupts everything is first paged as its switch | other | `lab/sim/test_swept_seeds.py` |
 | [FAB13](FAB13.md) | A spine that loses 0.3% of full-size packets gets only a warning, with too low a rate | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [FAB14](FAB14.md) | The `link_shut` notice of a paged, shut link ends and returns | wrong answer | `localizer/test_notices.py` |
 | [FALS1](FALS1.md) | A ToR's loss on the way up is said to be on the way down | wrong answer | `lab/sim/test_searched_seeds.py` |
