@@ -20,7 +20,9 @@ class MirrorHealth:
         self._evidence, self._started_at = evidence, now
         self._swamped_until: dict[str, float] = {}
         self._overflows: dict[str, float] = {}
-        self._silent_at, self._lossy_at, self._relapsed_at = np.full((3, evidence.site.nodes), -np.inf)
+        self._silent_at, self._lossy_at, self._relapsed_at, self._held_until = np.full(
+            (4, evidence.site.nodes), -np.inf
+        )
         self._was_lossy = np.zeros(evidence.site.nodes, bool)  # in the last view
 
     def hear(self, analyzer: str, health: messages.MirrorHealth, now: float) -> None:
@@ -57,4 +59,7 @@ class MirrorHealth:
         self._relapsed_at[is_lossy & ~self._was_lossy & (now - self._lossy_at < WINDOW_S)] = now
         is_lasting = is_lossy & (self._was_lossy | (now - self._lossy_at <= SILENT_S))
         self._lossy_at[is_lossy], self._was_lossy = now, is_lossy
-        return is_high, is_lasting | (is_high & (now - self._relapsed_at < WINDOW_S))
+        if mirrors.lossy_share < LOSSY_SHARE:  # on dual stack, a spell of one family's probes hides the other's loss
+            self._held_until[is_lasting] = now + SILENT_S
+        is_held = now < self._held_until
+        return is_high | is_held, is_lasting | is_held | (is_high & (now - self._relapsed_at < WINDOW_S))
