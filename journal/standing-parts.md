@@ -59,3 +59,8 @@ A black hole is still followed by new flows, and not by those that it lost.
 
 In one run each of `larkfield-production` and `larkfield-plain-mirrors` at `c837807c`, with two nodes killed, 218 and 228 alerts resolved: half within 42 and 44 s of their faults' ends, and all within 48 and 52 s.
 The deadline of 50 s after a gap was left as it is. A flapping fault that shows only in a gap, 19 s into a spell, needs 46 s (`test_flapping_in_a_failover.py`), so a shorter one buys slack with a false all-clear.
+
+## A rise is measured from what the fault was losing when it paged
+
+In `corrupting-link` a page rested on 4 losses of 7,940, half the truth. A later spell of 10 in 1,427 was 14 times that, and paged again. The table's correction of the first rate had been forgotten with its spell.
+The spell before the present one now counts too, and the rise is 7 times. **The rate of that update is still six times too high.** It came just after a prober began to lose replies, behind policed mirrors; that cause was not checked.

@@ -33,10 +33,14 @@ class Rate(NamedTuple):
     since: float  # it has been steady since then
     lost_at: np.ndarray  # when the probes of each of its losses since then were sent
     steady: np.ndarray  # for each moment since then: when it began, and how many of those probes were lost and sent
+    former: np.ndarray  # the same for its rate before that; empty if there was none
 
     def share_before(self, moment: float) -> float:
-        """What it was already losing by then; 0 if its present rate began later."""
-        lost, probed = self.steady[1:, self.steady[0] < moment].sum(axis=1)
+        """What it was already losing by then; 0 if its last two rates both began later."""
+        if self.since < moment:
+            lost, probed = self.steady[1:, self.steady[0] < moment].sum(axis=1)
+        else:
+            lost, probed = self.former[1:].sum(axis=1) * (self.former[0] < moment).any()
         return float(lost / max(probed, lost, 1))
 
 
@@ -56,6 +60,8 @@ def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
     # The rows of heavy random loss are a sample, but their sum is not.
     weight = max(_samples(losses, is_taken) / lost.sum(), SMALL_SHARE * (table.fault["pattern"] == RANDOM))
     moments = _steady_moments(lost, probed, weight)
+    earlier = lost[: moments.start], probed[: moments.start]
+    before = _steady_moments(*earlier, weight) if earlier[0].any() else slice(0, 0)
     losses = losses[(moments.start <= losses["cell"][:, MOMENT]) & (losses["cell"][:, MOMENT] < moments.stop)]
     lost, probed = counts[[LOST, PROBES], moments].sum(axis=1)
     probed = np.maximum(probed, lost)  # a run that no copy showed is not counted as having come
@@ -76,8 +82,11 @@ def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
         for cell in product(range(len(classes)), range(2), range(2))
         if round(probed[cell])
     ]
-    steady = np.array([table.times[moments], *counts[[LOST, PROBES], moments][:, :, is_taken].sum(axis=2)])
-    return Rate(loss, arms, samples, table.times[moments.start], losses["sent_by"], steady)
+    steady, former = (
+        np.array([table.times[spell], *counts[[LOST, PROBES], spell][:, :, is_taken].sum(axis=2)])
+        for spell in (moments, before)
+    )
+    return Rate(loss, arms, samples, table.times[moments.start], losses["sent_by"], steady, former)
 
 
 def _went_unseen(losses: np.ndarray) -> bool:
