@@ -115,5 +115,12 @@ The two rules that split a trial's probes by size did most of that, since they h
 | large-only loss was missed where no large copy arrives | a ToR's trial added large probes there too | it does not |
 | a pod's silent ToRs, below a dead leaf, were all tried | the mend for a lagging mirror, above | only a ToR that is silent alone is |
 
-**Not mended:** a ToR and its leaf that both lose 0.1% are paged later than before. On six seeds the later page came at 1.4 to 2.3 s before, and at 1.5 to 3.5 s after, or in one not within 4 s.
-So `test_claims`, "no wait for the other link", fails on its seed 2. There both margins stay between 4 and 7, short of 8: the ToR's rival is that leaf with a fault on the other link, and the leaf's is all of its ToRs. Leaving out the added large probes, the rule that keeps to them, or the rule for congested suspects did not cure it, one at a time.
+## A ToR and its leaf that wait on each other
+
+A ToR and its leaf that both lose 0.1% were paged later than before. On six seeds the later page came at 1.4 to 2.3 s before, and at 1.5 to 3.5 s after, or in one not within 4 s.
+So `test_claims`, "no wait for the other link", failed on its seed 2. There both margins stayed between 4 and 7, short of 8: the ToR's rival is that leaf with a fault on the other link, and the leaf's is all of its ToRs. Leaving out the added large probes, the rule that keeps to them, or the rule for congested suspects did not cure it, one at a time.
+
+The leaf lacked controls. The faulty ToR loses by either leaf, and its own trial sends it most of the probes that the pod's ToRs get, so "all ToRs alike" fitted nearly as well.
+Once both have over 40 quiet losses and wait on rivals, the leaf's other ToRs now get loopbacks by their other leaves. On seed 2 the leaf's margin then went from 2 to 24 in one weighing, and both were paged by 1.7 s.
+A first form asked that the ToR's rival be that very leaf. On seed 3 it was mostly all leaves alike, and the page took 3.1 s; with either, 1.7 s. On three unused seeds, from 82400901, the later page came at 1.2, 2.7 and 1.3 s. No sweep was run.
+Only loss that may be due a page gets these controls. With quieter loss too, `test_slow_count` failed.

@@ -75,6 +75,15 @@ class Stream(NamedTuple):
     flows: Flows = ()  # if it is TRACED
 
 
+def _lacks_only_controls(trial: Trial) -> bool:
+    """Whether a whole switch has had enough losses for its first page, and a rival would explain them too."""
+    lead = trial.lead
+    if lead is None or trial.fault is not None or trial.wait is not Wait.rival:
+        return False
+    may_page = lead["pattern"] == RANDOM and SOUGHT[LOUDER] / 2 < lead["rate"] < LOUD
+    return bool(may_page and lead["port"] == NONE and lead["events"] > ENOUGH)
+
+
 class Streams:
     def __init__(self, evidence: Evidence, trials: Trials, traced: TracedFlows | None = None) -> None:
         self._evidence, self._trials, self._site, self._random = evidence, trials, evidence.site, Random(0)
@@ -446,6 +455,9 @@ class Streams:
                 streams += self._through_twins(trial, aim, rate, run)
             if not aim.cell & PINNED and lower == node and self._can_loop(node):
                 streams.append(Stream(BOUNCED, node, rate, aim.cell, run))
+            others = self._beside_waiting_neighbour(trial) if aim.side == LOWER else []
+            for other in others:
+                streams += self._round(node, other, aim.cell, round_rate / len(others), run)
         is_at_hosts = self._is_tor(node) and rival == node and aim.way == DOWN and trial.wait is Wait.rival
         if is_at_hosts and self._is_policed(node) and self._can_loop(node):  # no host can have lost a loopback
             streams.append(Stream(BOUNCED, node, rate, aim.cell, run))
@@ -465,6 +477,18 @@ class Streams:
         elif run == SHORT_RUN and aim.way == BOUNCE:
             streams.append(Stream(ROUTED, node, rate, aim.cell, run))
         return streams
+
+    def _beside_waiting_neighbour(self, trial: Trial) -> list[int]:
+        """Some switches below it, if it waits on all of those alike, and one of them on it or its level. Both may
+        be faulty. That one then loses by every way, and its many probes outweigh the usual controls of the rest."""
+        graph = self._site.graph
+        if trial.rival != NONE or not _lacks_only_controls(trial):
+            return []
+        below = graph.peer[ports_of(graph, trial.node, LOWER)].tolist()
+        tried = (self._trials[node] for node in below if node in self._trials)
+        waiting = {it.node for it in tried if it.rival in (trial.node, NONE) and _lacks_only_controls(it)}
+        others = [node for node in below if node not in waiting] if waiting else []
+        return self._random.sample(others, min(len(others), CONTROL_TORS))
 
     def _awaits_twins(self, trial: Trial) -> bool:
         """Whether only a whole layer rivals a switch above the racks that no loopback visits. Few of its controls may
