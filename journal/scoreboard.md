@@ -28,6 +28,17 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 1950147c, on common gear at full size
+
+One run each on 32 EPYC cores, with new seeds and the faults moved to other pods. **Both fail.** Neither had a false alert, and every fault was paged at last. No older commit took turns with them.
+
+| drill | host withheld, s | in time, of 300 | p50, p99, worst s | `partial` | million probes a second | cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| `larkfield-plain-mirrors` | 214 | 293 | 4.1, 11.3, 13.8 | 93% | 23.2 | 19.9 |
+| `larkfield-no-tunnels` | 52 | not judged | 4.3, 13.8, 22.3 | not judged | 31.8 | 19.0 |
+
+The first also began one event a second late. The second's figures are the drill's own: the run was cut off at 420 s, before the judge had spoken.
+
 ### 27926047, against ebbdb235, at full size
 
 `larkfield-production`, alternately on one machine of 32 EPYC cores. The seeds were new, and each pair's faults were moved to other pods; their kinds and times were not.

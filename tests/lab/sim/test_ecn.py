@@ -42,12 +42,13 @@ def test_a_run_in_which_every_probe_is_marked_has_the_same_alerts_and_coverage(m
     assert marked.run.copies_sent == plain.run.copies_sent
 
 
-def test_a_page_for_lost_replies_alone_lists_a_queue_with_wred() -> None:
+@pytest.mark.parametrize("seconds", [4, 11])
+def test_a_page_for_lost_replies_alone_lists_a_queue_with_wred(seconds: int) -> None:
     """Without IP-in-IP only resets go up, so a queue that is always busy and drops a few is then such a one."""
     no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
     queue = {"at": 1, "kind": "congestion", "switch": "tor-0-1", "direction": "up", "rate": 0.01, "drop": 0.01}
-    simulation = Simulation(Scenario(duration=4, fabric=SHAPE, events=[no_ip_in_ip, queue | {"queue_ms": 0.02}]))
-    assert simulation.run(until=4).firing
+    simulation = Simulation(Scenario(duration=seconds, fabric=SHAPE, events=[no_ip_in_ip, queue | {"queue_ms": 0.02}]))
+    assert simulation.run(until=seconds).firing, "not paged by then"
     for _, alert in simulation.ledger.alerts:
         assert "WRED" in alert.either.causes[-1].text and not alert.congestion_ruled_out
 

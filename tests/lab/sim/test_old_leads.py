@@ -36,6 +36,6 @@ def test_a_leaf_that_copies_no_large_probe_is_not_named_for_those_of_another_pod
     fields = {"seed": 1, "duration": 6, "fabric": fabric, "cluster": {"analyzers": 1}, "noise": noise, "events": events}
     simulation = Simulation(Scenario.model_validate(fields))
     sound = simulation.site.fabric.number["leaf-0-0"]
-    monkeypatch.setattr(Spell, "idle_peers", lambda spell, now: [sound] * (sound in spell.peers))
+    monkeypatch.setattr(Spell, "idle_peers", lambda spell, now: {sound: True} if sound in spell.peers else {})
     monkeypatch.setattr(FullSizeLosses, "_is_lost_from_all_above", lambda *_: True)
     assert {alert.switch for alert in simulation.run().claims} == {"leaf-1-0"}
