@@ -440,3 +440,4 @@ By someone who wrote none of them. What this reader then changed only adds deman
 | `test_on_some_seeds`, a fault that spreads | its one false statement is filed ([EVID1](bugs/EVID1.md)); it was an expected failure for lateness at c837807c | no |
 | `test_drills`, `two-buildings` | it is an expected failure in a run whose only problem is [FLEET1](bugs/FLEET1.md)'s late page, since that comes in about half. The drill is unchanged, and still fails then | no |
 | `test_old_leads`, a leaf that copies no large probe | its stand-in returns a mapping, as the real method now does | yes |
+| `test_proof`, what was bound for dead ToRs | it demanded that such losses count against the leaf's link, which paged a sound leaf. It still does where the ToR can get no page, and demands the opposite where it can | yes |

@@ -367,8 +367,13 @@ def test_a_leaf_is_not_named_for_lone_replies_that_one_of_its_spines_eats(new_be
     assert is_named == is_faulty
 
 
-@pytest.mark.parametrize(("peer", "counts"), [(None, False), ("spine-0-0", False), ("tor-0-0", True)])
-def test_what_was_bound_for_dead_tors_counts_against_no_part_of_a_leaf_but_its_link_to_one(bench, peer, counts):
+@pytest.mark.parametrize("gets_own_page", [False, True])
+@pytest.mark.parametrize("peer", [None, "spine-0-0", "tor-0-0"])
+def test_what_was_bound_for_dead_tors_counts_only_against_a_link_to_one_that_gets_no_page(
+    bench, monkeypatch, peer, gets_own_page
+):
+    monkeypatch.setattr(bench.evidence, "would_show_death", lambda: np.full(bench.site.nodes, gets_own_page))
+    counts = peer == "tor-0-0" and not gets_own_page
     routes, node, graph = bench.to_hosts("tor-0-*") + bench.loopbacks("tor-0-*"), bench.number[LEAF], bench.site.graph
     bench.probe(routes, seconds=1)
     bench.drop("tor-0-*", 1, eats_copy=True, shape="whole")
