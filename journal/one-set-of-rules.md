@@ -124,3 +124,5 @@ The leaf lacked controls. The faulty ToR loses by either leaf, and its own trial
 Once both have over 40 quiet losses and wait on rivals, the leaf's other ToRs now get loopbacks by their other leaves. On seed 2 the leaf's margin then went from 2 to 24 in one weighing, and both were paged by 1.7 s.
 A first form asked that the ToR's rival be that very leaf. On seed 3 it was mostly all leaves alike, and the page took 3.1 s; with either, 1.7 s. On three unused seeds, from 82400901, the later page came at 1.2, 2.7 and 1.3 s. No sweep was run.
 Only loss that may be due a page gets these controls. With quieter loss too, `test_slow_count` failed.
+
+Those controls are sent only below a leaf. Below a border they went to spines that were faulty too, and two of five faults in `neighbours-1` were then never paged.

@@ -479,13 +479,13 @@ class Streams:
         return streams
 
     def _beside_waiting_neighbour(self, trial: Trial) -> list[int]:
-        """Some switches below it, if it waits on all of those alike, and one of them on it or its level. Both may
+        """Some ToRs below it, if it waits on all of those alike, and one of them on it or its level. Both may
         be faulty. That one then loses by every way, and its many probes outweigh the usual controls of the rest."""
         graph = self._site.graph
         if trial.rival != NONE or not _lacks_only_controls(trial):
             return []
         below = graph.peer[ports_of(graph, trial.node, LOWER)].tolist()
-        tried = (self._trials[node] for node in below if node in self._trials)
+        tried = (self._trials[node] for node in below if node in self._trials and self._is_tor(node))
         waiting = {it.node for it in tried if it.rival in (trial.node, NONE) and _lacks_only_controls(it)}
         others = [node for node in below if node not in waiting] if waiting else []
         return self._random.sample(others, min(len(others), CONTROL_TORS))
