@@ -441,3 +441,4 @@ By someone who wrote none of them. What this reader then changed only adds deman
 | `test_drills`, `two-buildings` | it is an expected failure in a run whose only problem is [FLEET1](bugs/FLEET1.md)'s late page, since that comes in about half. The drill is unchanged, and still fails then | no |
 | `test_old_leads`, a leaf that copies no large probe | its stand-in returns a mapping, as the real method now does | yes |
 | `test_proof`, what was bound for dead ToRs | it demanded that such losses count against the leaf's link, which paged a sound leaf. It still does where the ToR can get no page, and demands the opposite where it can | yes |
+| every drill's `copies_taken_in` | an analyzer's count is dated by its own clock, and not by when the API showed it, a second later. A drill on veths had failed for 193,000 copies of its last second, which had all arrived | yes |

@@ -196,11 +196,13 @@ def cores_between(before_s: dict[str, float], after_s: dict[str, float], seconds
 
 def copies_received(counters_file: Path, started_at: float, ended_at: float) -> int:
     """Each life of each analyzer counts from 0, and is last heard of shortly before it is killed. Readings are a
-    second apart, in which a follow-up may be a fifth of a small drill's copies, so they are interpolated."""
+    second apart, in which a follow-up may be a fifth of a small drill's copies, so they are interpolated. Each is
+    dated by its node's clock, since it takes about a second to be shown."""
     lives: defaultdict[tuple[str, float], list[tuple[float, float]]] = defaultdict(list)
     for row in read_rows(counters_file):
         for name, counters in row["nodes"].items():
             if "copies_received" in counters:
-                lives[name, counters["started_at"]].append((row["seen_at"], counters["copies_received"]))
+                counted_at = counters["clock_at"] / 1000 if "clock_at" in counters else row["seen_at"]
+                lives[name, counters["started_at"]].append((counted_at, counters["copies_received"]))
     ends = (np.interp([started_at, ended_at], at, copies, left=0) for at, copies in map(np.transpose, lives.values()))
     return round(sum(last - first for first, last in ends))

@@ -83,3 +83,11 @@ def test_copies_are_counted_to_the_very_end_and_over_every_life_of_an_analyzer(t
     rows = ({"seen_at": at, "nodes": {"a": {"started_at": life, "copies_received": n}}} for at, life, n in readings)
     (tmp_path / files.COUNTERS).write_text("".join(json.dumps(row) + "\n" for row in rows))
     assert copies_received(tmp_path / files.COUNTERS, 10, 20) == (400 - 200) + 560
+
+
+def test_copies_of_a_drills_last_second_count_though_they_are_shown_after_its_end(tmp_path):
+    counts = [(10, 0), (19, 100), (20, 900), (21, 910)]
+    nodes = ({"analyzer-0": {"started_at": 0, "clock_at": 1000 * at, "copies_received": n}} for at, n in counts)
+    rows = (json.dumps({"seen_at": at + 1, "nodes": each}) for (at, _), each in zip(counts, nodes, strict=True))
+    (tmp_path / files.COUNTERS).write_text("\n".join(rows) + "\n")
+    assert copies_received(tmp_path / files.COUNTERS, 10, 20) == 900
