@@ -443,3 +443,6 @@ By someone who wrote none of them. What this reader then changed only adds deman
 | `test_proof`, what was bound for dead ToRs | it demanded that such losses count against the leaf's link, which paged a sound leaf. It still does where the ToR can get no page, and demands the opposite where it can | yes |
 | every drill's `copies_taken_in` | an analyzer's count is dated by its own clock, and not by when the API showed it, a second later. A drill on veths had failed for 193,000 copies of its last second, which had all arrived | yes |
 | `test_look_alikes`, IP-in-IP that stops as the rack goes off | its sound case is an expected failure ([TWIN2](bugs/TWIN2.md)) | no |
+| `test_no_ip_in_ip`, a mirror that stops as its twin's link dies | its one false statement is filed ([TWIN3](bugs/TWIN3.md)) | no |
+| `test_without_the_ledger`, outages beside restores | it is an expected failure in a run whose only problem is [GAP1](bugs/GAP1.md)'s second page | no |
+| `test_heavy_loss_still_missed`, outages on the way up | an expected failure again ([TRU20](bugs/TRU20.md)), as at c837807c | yes |

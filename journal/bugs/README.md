@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (97)
+## Open, or partly fixed (99)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -24,6 +24,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [EVID1](EVID1.md) | An update for a lossy leaf can list probes that another switch dropped | wrong answer | `lab/sim/test_on_some_seeds.py` |
 | [TWIN1](TWIN1.md) | Without IP-in-IP, a small fabric pages 1% loss of replies after 4 s | late or missed | `lab/sim/test_ecn.py` |
 | [TWIN2](TWIN2.md) | One of two causes that look alike gets no page | late or missed | `lab/sim/test_look_alikes.py` |
+| [TWIN3](TWIN3.md) | Without IP-in-IP, a right alert beside a silent mirror can gain a wrong detail | wrong answer | `lab/sim/test_no_ip_in_ip.py` |
+| [GAP1](GAP1.md) | After a restore, a page that was sent without the ledger can come a second time | wrong answer | `api/test_without_the_ledger.py` |
 | [FLEET1](FLEET1.md) | Quiet loss towards a rack of two NICs is paged late | late or missed | `lab/sim/test_fabrics.py` |
 | [FLEET2](FLEET2.md) | A bare rail that drops before it copies is not always told from its prober (partly fixed) | late or missed | `lab/sim/test_fabrics.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
