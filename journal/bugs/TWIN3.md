@@ -4,6 +4,6 @@
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_no_ip_in_ip.py::test_one_that_only_falls_silent_there_is_not[its mirror stops as its twin's link dies]`
 
-**How it showed.** A spine's link dies just as its twin's mirror stops. The right spine is paged, and an update 9.6 s into the run fails the check of an alert's details. At 1950147c that test said nothing false.
+**How it showed.** A spine's link dies just as its twin's mirror stops. The right spine is paged, and an update 9.6 s into the run says that its link loses mainly large packets, though it loses all. At 1950147c that test said nothing false.
 
 **Cause.** Not traced.
