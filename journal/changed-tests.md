@@ -438,11 +438,9 @@ By someone who wrote none of them. What this reader then changed only adds deman
 | --- | --- | --- |
 | `test_ecn`, a page that lists WRED | its run of 4 s is an expected failure ([TWIN1](bugs/TWIN1.md)); one of 11 s was added, and passes | no |
 | `test_on_some_seeds`, a fault that spreads | its one false statement is filed ([EVID1](bugs/EVID1.md)); it was an expected failure for lateness at c837807c | no |
-| `test_drills`, `two-buildings` | it is an expected failure in a run whose only problem is [FLEET1](bugs/FLEET1.md)'s late or missing page, since that comes in about half. The drill is unchanged, and still fails then | no |
 | `test_old_leads`, a leaf that copies no large probe | its stand-in returns a mapping, as the real method now does | yes |
 | `test_proof`, what was bound for dead ToRs | it demanded that such losses count against the leaf's link, which paged a sound leaf. It still does where the ToR can get no page, and demands the opposite where it can | yes |
 | every drill's `copies_taken_in` | an analyzer's count is dated by its own clock, and not by when the API showed it, a second later. A drill on veths had failed for 193,000 copies of its last second, which had all arrived | yes |
-| `test_look_alikes`, IP-in-IP that stops as the rack goes off | its sound case is an expected failure ([TWIN2](bugs/TWIN2.md)) | no |
-| `test_no_ip_in_ip`, a mirror that stops as its twin's link dies | its one false statement is filed ([TWIN3](bugs/TWIN3.md)) | no |
-| `test_without_the_ledger`, outages beside restores | it is an expected failure in a run whose only problem is [GAP1](bugs/GAP1.md)'s second page | no |
 | `test_heavy_loss_still_missed`, outages on the way up | an expected failure again ([TRU20](bugs/TRU20.md)), as at c837807c | yes |
+
+The tests of TWIN2, TWIN3, FLEET1's drill and GAP1 were marked as expected failures for a time. That was undone, since each had passed before: they fail the suite until their bugs are mended.

@@ -7,4 +7,4 @@
 **How it showed.** A rack goes off just as its ToR stops ending IP-in-IP. That looks like total loss on the ToR's way down, and is to get a page that lists both causes. It got none in 10 s; at 1950147c it did.
 The gear is sound there, and the run with the real fault is still paged. But the two give the same packets, so the fault may be missed on other seeds.
 
-**Cause.** Not traced.
+**Cause.** Not traced. It began between 1950147c and 10710f88.

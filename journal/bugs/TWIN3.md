@@ -6,4 +6,4 @@
 
 **How it showed.** A spine's link dies just as its twin's mirror stops. The right spine is paged, and an update 9.6 s into the run says that its link loses mainly large packets, though it loses all. At 1950147c that test said nothing false.
 
-**Cause.** Not traced.
+**Cause.** Not traced. It began between 10710f88 and 13828bce, which changed the routed controls.

@@ -205,6 +205,4 @@ def test_outages_beside_restarts_pauses_and_restores(watching, tmp_path, seed):
         site.recorded_outcomes()
         assert site.alerts() == {switch: ["firing"] for switch in lossy}
         pages = [site.pager.pages(switch) for switch in lossy]
-        if pages == [["firing", "firing"], ["firing"]] and site.paged_labels().count("after_lost_writes") > 1:
-            pytest.xfail("known bug: GAP1: now and then a restore repeats a page that was sent without the ledger.")
         assert pages == [["firing"]] * 2, site.paged_labels()

@@ -44,9 +44,6 @@ def test_a_drill_runs_on_a_topology_file_and_keeps_a_copy_of_it(tmp_path):
 @pytest.mark.parametrize("name, faults", [("two-buildings", 2), ("front-and-back", 3), ("underlay", 2)])
 def test_several_fabrics_and_one_with_no_hosts_are_watched(tmp_path, name, faults):
     finished = drill(DRILLS / f"{name}.yaml", "--out", tmp_path)
-    problems = [line for line in finished.stdout.splitlines() if line.startswith(" ")]
-    if problems and all(re.match(r" +(alerts_in_time|every_fault_alerted): .*switch: b-tor2,", it) for it in problems):
-        pytest.xfail("known bug: FLEET1: in about half of the runs, loss towards a rack of two NICs is late or missed.")
     assert finished.returncode == 0, finished.stdout + finished.stderr
     assert f"{faults} of {faults} faults alerted, 0 false" in finished.stdout.splitlines()[-1]
 
