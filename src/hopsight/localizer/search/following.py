@@ -275,9 +275,9 @@ class Following:
             return
         is_new = trial.fault is None or not 1 / WIDE_MARGIN < fault["rate"] / trial.fault["rate"] < WIDE_MARGIN
         if is_new:
-            log.info(
-                "proved", switch=self._site.name_of(trial.node), loss=float(fault["rate"]), odds=proof.critical_odds
-            )
+            took = {"suspected_s": round(now - trial.suspected_at, 3), "losing_s": round(waited_s, 3)}
+            name = self._site.name_of(trial.node)
+            log.info("proved", switch=name, loss=float(fault["rate"]), odds=proof.critical_odds, **took)
         is_beside = proof.is_critical and add_beside(self._evidence, trial, proof, aim, now)
         is_news = trial.fault is not None and trial.fault["port"] != fault["port"]
         if not is_beside:

@@ -53,6 +53,7 @@ class Suspect:
     stage: Stage
     aim: Aim
     staged_at: float
+    suspected_at: float = math.nan  # when it last became a suspect, for the log
     cost_s: float = 0.0  # the work of its last weighing
     spent: float = 0.0  # marked probes a second, lately
     outage_at: float = -math.inf  # when it last seemed to have one, if they come often enough to be due a page

@@ -299,6 +299,7 @@ class Trials(dict[int, Trial]):
             return False
         is_long = node not in self or now - trial.began_at > 1 or trial.fault is not None
         trial.move(Stage.suspect if trial.fault is None else Stage.proved, now)
+        trial.suspected_at = now
         if is_long or not trial.is_promising:  # one that lingers is counted afresh several times a second
             trial.aim = aim
         if is_long:
