@@ -33,3 +33,7 @@ A node also asks for the peer's turn as soon as that holds a page, since it does
 
 **Two more ways,** found by an independent test, are mended and have tests in the same file. An api node that started with one alert over and another open did not yet know the peer's turn, and ended the first everywhere at once; it now posts the new page, and then asks.
 `HopsightLostWrites` lapsed at all peers together; it now lapses at each in its turn, as far as their last renewals came together. Three peers held in one run on real processes.
+
+**A second all-clear.** The test of `HopsightLostWrites` once got two. Two real peers were then given 35 pages whose ends lay at different moments of the last peer's wait. Those at 0.8, 0.9 and 1.0 s were cleared twice, since both peers sent before either heard of the other; the other 32 were not.
+That page was renewed every 5 s for 60 s, so one end in three fell close to there. It now ends in the middle of a wait, and its end moves on by a whole wait at all peers together (`Lapse`). That also mends renewals that reach the peers seconds apart.
+A fault ends when it does, so about one in fifty still gets its all-clear twice. The page itself is not repeated.

@@ -8,7 +8,7 @@ import pytest
 
 from hopsight.api.notify.alertmanager import HEARTBEAT_LIFE_S, REPEAT_S
 from hopsight.api.notify.all_clears import OVER, AllClears, peers_after
-from hopsight.api.notify.posted import LOST, key_of
+from hopsight.api.notify.posted import LOST, key_of, unix_s
 from hopsight.base.records import LostWrites
 from hopsight.ledger.rollback import note_loss
 
@@ -103,3 +103,17 @@ def test_nor_does_the_page_for_lost_writes_once_it_has_lapsed(desk, tools, notif
     desk.until(lambda: "resolved" in told(), HEARTBEAT_LIFE_S + 40)
     time.sleep(PEER_TIMEOUT_S + 3)
     assert told() == ["firing", "resolved"], "it came again"
+
+
+@pytest.mark.cluster
+def test_that_page_lapses_in_the_middle_of_the_last_peers_wait_whenever_it_was_renewed(desk, tools, notify):
+    """At either end of the wait two peers would send its all-clear, or one its page again."""
+    _, peers = start_peers(desk, tools, notify)
+    note_loss(desk.ledger.etcd, LostWrites(text="two disks were lost"))
+    desk.until(lambda: all(peer.alerts(LOST) for peer in peers), 40)
+    time.sleep(3 * REPEAT_S)
+    desk.supervisor.kill("api-0", "api-1")
+    last, first = sorted((peer.alerts(LOST)[None] for peer in peers), key=lambda page: unix_s(page["endsAt"]))
+    assert unix_s(first["endsAt"]) - unix_s(last["endsAt"]) == pytest.approx(PEER_TIMEOUT_S, abs=0.01)
+    into_wait_s = (unix_s(last["endsAt"]) - unix_s(last["startsAt"])) % PEER_TIMEOUT_S
+    assert into_wait_s == pytest.approx(PEER_TIMEOUT_S / 2, abs=0.01)

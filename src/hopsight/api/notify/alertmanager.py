@@ -26,7 +26,7 @@ import time
 from contextlib import suppress
 from urllib.parse import quote, urlencode
 
-from hopsight.api.notify.all_clears import AllClears, ending_at, is_said_to_be_over, peers_after, without_ends
+from hopsight.api.notify.all_clears import AllClears, Lapse, ending_at, is_said_to_be_over, peers_after, without_ends
 from hopsight.api.notify.notifier import FIRST_RETRY_S, REQUEST_S, Caller, Notifier, Undelivered, bearer, clock_of
 from hopsight.api.notify.owed import LOOK_S, Owed
 from hopsight.api.notify.pages import ALERT_SEQ, OWN_LABELS, Pages, annotations_of, as_late, as_unconfirmed
@@ -94,13 +94,15 @@ class AlertmanagerNotifier(Notifier):
         owed: Owed | None = None,
         caller: Caller | None = None,
         stand_in: StandIn | None = None,
+        lapse: Lapse | None = None,
     ) -> None:
         super().__init__(name, peer, caller)
         (self._url, self._headers), self._settings = endpoint_of(peer), settings
         self._history, self._tracker, self._routing = history, tracker, Routing(settings, repairs)
         self._repairs, self._owed, self._mitigated = repairs, owed, dict[str, str]()
         self._all_clears, self._peer_timeout_s = AllClears(), peer.peer_timeout_s
-        self._stand_in = stand_in
+        self._stand_in, self._lapse = stand_in, lapse or Lapse()
+        self._lapse_moves_at = math.inf
         self._knows_turn = False  # the peer has been asked for its turn in its cluster
         self._saw_at = time.monotonic()  # when this node was last not blind
         self._expects_beat = True  # at the peer: for all that this node knows, one of them sees
@@ -163,9 +165,10 @@ class AlertmanagerNotifier(Notifier):
         faults += [*closing.values(), *(end for end in ends if key_of(end["labels"]) not in closing)]
         faults = [fault for fault in faults if fault["labels"].get("switch") not in doubted]
         faults += _renewed([alert for alert in named(FAULT, held) if alert["labels"].get("switch") in kept], peer_now)
-        health = [*self._own_health(held, peer_now), *self._pause_notice(held, peer_now), *self._loss(peer_now)]
-        over = self._health_resolved_again(alerts, [*held, *health], peer_now)
+        health = [*self._own_health(held, peer_now), *self._pause_notice(held, peer_now)]
         waiting = self._put_off([*faults, *health], held, alerts, peer_now)
+        health += self._loss(held, peer_now)  # now that the peer's turn is known
+        over = self._health_resolved_again(alerts, [*held, *health], peer_now)
         faults, health = ([each for each in own if key_of(each["labels"]) not in waiting] for own in (faults, health))
         ending = self._ends_dated_ahead([page for page in held if key_of(page["labels"]) in waiting], alerts, peer_now)
         faults, health = faults + named(FAULT, ending), health + named(BLIND, ending)
@@ -181,7 +184,7 @@ class AlertmanagerNotifier(Notifier):
             self._owed.forget_unowed()
         if self._recall_more() or late:
             next_at = time.monotonic() + LOOK_S
-        next_at = min(next_at, self._pages_at, self._all_clears.next_at)
+        next_at = min(next_at, self._pages_at, self._all_clears.next_at, self._lapse_moves_at)
         self._history.alerts(alerts.cursor, max(0.0, next_at - time.monotonic()), limit=1)
 
     def _unconfirmed_switches(self) -> set[str]:
@@ -441,13 +444,19 @@ class AlertmanagerNotifier(Notifier):
             return [self._health_alert(PAUSED, "warning", f"No switch is watched: {pause}", peer_now, HEARTBEAT_LIFE_S)]
         return [as_resolved(alert, peer_now) for alert in named(PAUSED, held)]
 
-    def _loss(self, peer_now: float) -> list[Posted]:
+    def _loss(self, held: list[Posted], peer_now: float) -> list[Posted]:
         """It lapses by itself, at each peer in its turn. An operator who restored a backup need not be woken."""
+        self._lapse_moves_at = math.inf
         if not (loss := self._tracker.loss):
+            self._lapse.began_at = None
             return []
+        if self._knows_turn and not (self._all_clears.wait_s or self._is_lone):
+            self._lapse.began_at = max((unix_s(page["startsAt"]) for page in named(LOST, held)), default=None)
+        least = peer_now + self._rounded_off_s + HEARTBEAT_LIFE_S
+        if (end := self._lapse.not_before(least, self._peer_timeout_s)) > least:
+            self._lapse_moves_at = time.monotonic() + max(end - least, SAME_MOMENT_S)
         severity = "warning" if loss.by_operator else "critical"
-        life_s = self._rounded_off_s + HEARTBEAT_LIFE_S + self._all_clears.wait_s
-        return [self._health_alert(LOST, severity, loss.text, peer_now, life_s)]
+        return [self._health_alert(LOST, severity, loss.text, peer_now, end + self._all_clears.wait_s - peer_now)]
 
     def _health_resolved_again(self, alerts: AlertState, standing: list[Posted], peer_now: float) -> list[Posted]:
         """A peer that has restarted may have told the pager of hopsight's own trouble, and never of its end."""

@@ -40,6 +40,23 @@ def ending_at(page: Posted, peer_time: float) -> Posted:
     return as_resolved(page, peer_time) | {"annotations": page["annotations"] | {"summary": summary}}
 
 
+class Lapse:
+    """When a page that is kept open by renewals lapses at the last peer. One for all of an api node's peers.
+
+    That peer waits from when it got the page, again and again. If the page ends just as a wait does, two peers send its
+    all-clear before either hears of the other's. And renewals that reach them seconds apart must still give them the
+    same end. So the end lies in the middle of a wait, and moves on by a whole one, at all peers together.
+    """
+
+    def __init__(self) -> None:
+        self.began_at: float | None = None  # at the last peer, by its clock
+
+    def not_before(self, peer_time: float, wait_s: float) -> float:
+        if self.began_at is None or not wait_s:
+            return peer_time
+        return peer_time + (self.began_at + wait_s / 2 - peer_time) % wait_s
+
+
 class AllClears:
     """For one peer."""
 

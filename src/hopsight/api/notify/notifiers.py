@@ -1,6 +1,7 @@
 """The notifiers that a configuration asks for."""
 
 from hopsight.api.notify.alertmanager import AlertmanagerNotifier
+from hopsight.api.notify.all_clears import Lapse
 from hopsight.api.notify.flights import Flights
 from hopsight.api.notify.notices import NoticeNotifier
 from hopsight.api.notify.notifier import Notifier
@@ -28,9 +29,10 @@ def notifiers_for(
     """Those for alerts and those for notices, not yet started. Raises BadInput if a secret or a certificate cannot be
     read."""
     settings, for_alerts, for_notices = config.notify, list[Notifier](), list[Notifier]()
+    shared = stand_in, Lapse()
     for name, peer in settings.alertmanagers.items():
         owed, caller = Owed(ledger, history.alert_reader, repairs.is_held_back), RelayedCaller(config, node, name)
-        for_alerts.append(AlertmanagerNotifier(name, peer, settings, history, tracker, repairs, owed, caller, stand_in))
+        for_alerts.append(AlertmanagerNotifier(name, peer, settings, history, tracker, repairs, owed, caller, *shared))
         for_notices.append(NoticeNotifier(name, peer, settings, tracker, repairs, caller))
     for name, hook in settings.webhooks.items():
         deliveries = Deliveries(ledger.etcd)
