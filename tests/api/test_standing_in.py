@@ -3,6 +3,7 @@
 import time
 from types import SimpleNamespace
 
+import httpx
 import pytest
 
 from hopsight.api.notify.alertmanager import AlertmanagerNotifier
@@ -10,7 +11,7 @@ from hopsight.api.stand_in.stand_in import StandIn
 from hopsight.api.tracker import LastRead
 from hopsight.base.config import Alertmanager, Notify
 from hopsight.base.records import MAX_BATCH, AlertEvent, batch_id
-from hopsight.cluster.stand_in import Answer, Asked
+from hopsight.cluster.stand_in import Answer, Asked, LedgerOrStandIn
 from hopsight.ledger import keys, lent
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.etcd.calls import delete_under
@@ -126,3 +127,19 @@ def test_two_nodes_hand_over_each_batch_and_event_once_and_so_does_an_old_disk(s
     assert alerts == [("known", 1, "firing"), *ended]
     stores.ledger.etcd.write(delete_under(keys.OPEN))  # as their seals would
     assert hand_over(nodes[2]) == ([], alerts)
+
+
+@pytest.mark.cluster
+def test_a_localizer_that_starts_before_they_are_handed_over_does_that_itself(stores, tmp_path):
+    node, events = Node(tmp_path), [event(1, switch="early"), event(2, "resolved", "early"), event(3, switch="early")]
+    assert all(node.ask(event=each) for each in events)
+    node.tracker.last_before_outage = None  # it has restarted too
+
+    def serve(request: httpx.Request) -> httpx.Response:
+        reply = node.stand_in.serve(None, request.content)
+        return httpx.Response(reply.status_code, content=reply.body)
+
+    localizer = LedgerOrStandIn(stores.ledger, SimpleNamespace(apis={"api-0": 0}, api_urls=["http://api-0"]))
+    localizer._http = httpx.Client(transport=httpx.MockTransport(serve))
+    assert localizer.latest_alerts()["early"] == events[-1]
+    assert [each for each in stores.ledger.alerts_after(0) if each.switch == "early"] == events

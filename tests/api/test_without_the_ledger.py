@@ -8,16 +8,18 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, suppress
 
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
 from hopsight.api.client import ApiUnavailable
+from hopsight.api.notify.alertmanager import REPEAT_S
 from hopsight.api.notify.pages import UNCONFIRMED
 from hopsight.api.schema import ProbingRequest
 from hopsight.cluster.supervisor import ProcessGroup
+from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.store import backup
 from hopsight_lab.cluster.local import Cluster
 from hopsight_lab.scenario.schema import Scenario, parse_event
@@ -80,6 +82,12 @@ class Site:
         known = self.outcomes()
         assert len(known["probe_id"]) == len(set(known["probe_id"]))
         return np.array(known["outcome"])[np.isin(known["probe_id"], sent)].tolist()
+
+
+def latest_in(ledger: Ledger) -> dict:
+    with suppress(LedgerUnavailable):
+        return ledger.latest_alerts()
+    return {}
 
 
 @pytest.fixture
@@ -173,6 +181,24 @@ def test_a_fault_is_paged_in_time_while_an_empty_store_waits_for_one_that_has_fa
         assert "unconfirmed alerts for tor-0-1" in " ".join(site.client.status().troubles)
         listed = subprocess.run([*command, "--json"], capture_output=True, text=True)
         assert not listed.stdout and json.loads(listed.stderr.splitlines()[0])["unconfirmed"]["switch"] == "tor-0-1"
+
+
+def test_a_page_is_not_repeated_if_a_restored_ledger_is_read_before_the_api_nodes_reach_it(watching, tmp_path):
+    with watching() as site:
+        backup.back_up(site.cluster.config, tmp_path / "saved")
+        site.nodes.kill(*site.stores)
+        time.sleep(8)
+        site.inject("tor-0-0", **LOSS)
+        site.await_paged("tor-0-0")
+        site.nodes.pause("api-0", "api-1")
+        backup.restore(site.cluster.config, "store-0", tmp_path / "saved")
+        site.nodes.start(*site.stores)
+        with closing(Ledger(site.cluster.config)) as ledger:
+            site.until(lambda: "tor-0-0" in latest_in(ledger), PATIENCE_S)
+        site.nodes.resume("api-0", "api-1")
+        site.cluster.wait_until_ready()
+        time.sleep(REPEAT_S + 2)
+        assert site.pager.pages("tor-0-0") == ["firing"], site.paged_labels()
 
 
 @pytest.mark.parametrize("seed", [83600001, 83600002, 83600003])

@@ -20,6 +20,7 @@ from hopsight.base.controls import Controls
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import MAX_BATCH, AlertEvent, Fenced, Intent, Maintenance, batch_id, epoch_of
 from hopsight.ledger import epochs, lent
+from hopsight.ledger.alerts import unconfirmed
 from hopsight.ledger.alerts.state import WITHOUT_LEDGER
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.lent import MayBorrow
@@ -39,11 +40,14 @@ class Asked(BaseModel):
     stamp: str | None = Field(None, description="of the rules by which a prober plans")
     last_batch: tuple[int, int, str] | None = Field(None, description="its ID, its capacity and its plan in hex")
     event: AlertEvent | None = None
+    seqs: dict[str, int] = Field({}, description="of each switch, the last unconfirmed event that the asker has")
+    is_starting: bool = Field(False, description="it only wants the events, whether or not the node stands in")
 
 
 class Answer(BaseModel):
     is_kept: bool
     latest: list[AlertEvent] = Field(description="of each switch with an unconfirmed event, and of the event's switch")
+    events: list[AlertEvent] = Field(description="the unconfirmed ones after the asker's `seqs`")
 
 
 class LedgerOrStandIn:
@@ -55,6 +59,8 @@ class LedgerOrStandIn:
         self._next_batch: int | None = None  # to be borrowed, in this outage
         self._confirmed: dict[str, AlertEvent] | None = None  # each switch's last event, as last read from the ledger
         self._unconfirmed: dict[str, AlertEvent] | None = None  # the same at the api nodes, while they stand in
+        self._unjoined: dict[str, list[AlertEvent]] = {}  # each switch's unconfirmed events, until the ledger has them
+        self._changing_unjoined = threading.Lock()
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._ledger, name)
@@ -108,7 +114,11 @@ class LedgerOrStandIn:
             with suppress(LedgerUnavailable):
                 return self._latest_at_api_nodes()
             self._unconfirmed = None
+        for url in self._config.api_urls if self._confirmed is None else ():
+            with suppress(LedgerUnavailable):
+                self._ask(url, is_starting=True)
         try:
+            self._join()
             self._confirmed = self._ledger.latest_alerts()
             return self._confirmed
         except LedgerUnavailable:
@@ -116,6 +126,23 @@ class LedgerOrStandIn:
                 if self._confirmed is not None:
                     return self._latest_at_api_nodes()
             raise
+
+    def _join(self) -> None:
+        """The api nodes may be slower to, and a localizer that read the ledger without those alerts would fire anew."""
+        unjoined = self._unjoined
+        events = [event for own in unjoined.values() for event in own]
+        unconfirmed.join(self._ledger, sorted(events, key=lambda event: event.at))
+        with self._changing_unjoined:
+            if self._unjoined is unjoined:
+                self._unjoined = {}
+
+    def _note_unjoined(self, events: list[AlertEvent]) -> None:
+        with self._changing_unjoined:
+            unjoined = dict(self._unjoined)
+            for event in events:
+                if not (own := unjoined.get(event.switch, [])) or own[-1].seq < event.seq:
+                    unjoined[event.switch] = [*own, event]
+            self._unjoined = unjoined
 
     def _latest_at_api_nodes(self) -> dict[str, AlertEvent]:
         self._learn([event for answer in self._ask_all() for event in answer.latest])
@@ -149,15 +176,18 @@ class LedgerOrStandIn:
         return [self._ask(url, **asked) for url in self._config.api_urls]
 
     def _ask(self, url: str, **asked: Any) -> Answer:
+        seqs = {switch: own[-1].seq for switch, own in self._unjoined.items()}
         try:
-            reply = self._http.post(
-                url + FOLDER, content=Asked(apis=sorted(self._config.apis), **asked).model_dump_json()
-            )
+            body = Asked(apis=sorted(self._config.apis), seqs=seqs, **asked).model_dump_json()
+            reply = self._http.post(url + FOLDER, content=body)
             if not reply.is_success:
                 raise LedgerUnavailable(f"{url} does not stand in for the ledger: {reply.text[:200]}")
-            return Answer.model_validate_json(reply.content)
+            answer = Answer.model_validate_json(reply.content)
         except (httpx.HTTPError, ValueError, BadInput) as error:
             raise LedgerUnavailable(f"{url} does not stand in for the ledger: {error}") from error
+        if answer.events:
+            self._note_unjoined(answer.events)
+        return answer
 
     @cached_property
     def _http(self) -> httpx.Client:

@@ -20,6 +20,7 @@ from hopsight.base.config import Config
 from hopsight.base.records import AlertEvent
 from hopsight.cluster.stand_in import Answer, Asked
 from hopsight.ledger import lent
+from hopsight.ledger.alerts import unconfirmed
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 
@@ -105,17 +106,20 @@ class StandIn:
                 is_kept = self._keep(asked)
             except OSError as error:
                 return Response(f"its disk cannot be written: {error.strerror or error}", 507)
-            switches = set[str]() if asked.stamp is not None else {event.switch for event in self._log.events}
-            last = self.alerts().last
+            events = [] if asked.stamp is not None else self._log.events
+            switches, last = {event.switch for event in events}, self.alerts().last
             latest = [
                 last[name].last for name in switches.union([asked.event.switch] if asked.event else ()) if name in last
             ]
-        return Response(Answer(is_kept=is_kept, latest=latest).model_dump_json())
+        news = [event for event in events if event.seq > asked.seqs.get(event.switch, 0)]
+        return Response(Answer(is_kept=is_kept, latest=latest, events=news).model_dump_json())
 
     def _refusal(self, asked: Asked) -> str | None:
         read = self._tracker.last_before_outage
         if asked.apis != self._apis:
             return "its configuration lists other api nodes"
+        if asked.is_starting:
+            return None
         if asked.stamp is None:  # until the ledger has the unconfirmed events, a localizer must not write past them
             return None if read or (self._log.events and self._tracker.has_ledger) else "it is not without the ledger"
         if not read:
@@ -143,9 +147,8 @@ class StandIn:
         while not self._stopped.wait(HAND_OVER_S):
             try:
                 if self._log and self._tracker.has_ledger:
-                    for event in self._log.events[handed:]:
-                        self._append(event)
-                        handed += 1
+                    unconfirmed.join(self._ledger, events := self._log.events[handed:])
+                    handed += len(events)
                     unopened = [
                         (epoch, it) for epoch, it in self._log.last_batches.items() if opened.get(epoch) != it.batch
                     ]
@@ -161,16 +164,6 @@ class StandIn:
                 pass
             except Exception:  # whatever it was, the next turn may go well
                 log.exception("cannot hand over to the ledger what was kept while it was away")
-
-    def _append(self, event: AlertEvent) -> None:
-        """Unless the ledger has it, or something newer. It takes the next `seq`, which is lower after a restore."""
-        last = self._ledger.latest_alerts().get(event.switch)
-        is_open = last is not None and last.state != "resolved"
-        if last and (last.seq >= event.seq or last.at >= event.at):
-            return
-        renumbered = event.model_copy(update={"seq": last.seq + 1 if last else 1})
-        if is_open != (event.state == "firing"):
-            self._ledger.append_alert(renumbered)
 
 
 def _follows(event: AlertEvent, alerts: AlertState) -> bool:
