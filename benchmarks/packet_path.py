@@ -146,7 +146,7 @@ class Run:
         if config.probers["prober-0"].uplinks:
             ports = VethPorts(config)
         else:
-            ports = RingPorts(config, config.rings, 1) if config.rings else UdpPorts(config, 1, True)
+            ports = RingPorts(config, config.rings, 1, True) if config.rings else UdpPorts(config, 1, True)
         network, timed, truth = Network(self.scenario, self.site.fabric, origin=time.monotonic()), self.timed, []
         gateway, senders, network.copy_gap_s = ports.gateways["prober-0"], ports.senders(0), COPY_GAP_S
         for index, event in enumerate(self.scenario.events):

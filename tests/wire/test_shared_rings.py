@@ -8,6 +8,8 @@ from random import Random
 import numpy as np
 import pytest
 
+from hopsight.wire.payloads import HEAD_BYTES
+from hopsight.wire.probe import ID_BYTES, PATTERN_COUNT, PATTERNS
 from hopsight.wire.rings import DESCRIPTOR
 from hopsight.wire.shared_rings import (
     BLOCK_BYTES,
@@ -114,3 +116,32 @@ def test_a_packet_in_two_parts_arrives_whole_wherever_it_is_split_and_however_ne
         train["offset"], train["tail"], train["gap"] = margin, tail, PLACE_BYTES
         sender.send(Packets(np.frombuffer(data, np.uint8), train))
         assert all_heard(receiver) == [packet]
+
+
+@pytest.mark.parametrize("blocks", [2, 6])
+def test_large_probes_in_cells_have_the_bytes_that_were_sent_whatever_was_there_before(blocks):
+    """Some have a payload that is no pattern, or a pattern with one bit changed. The cells run out now and then."""
+    bank, chance = bank_of(1, 4096, blocks * BLOCK_BYTES), Random(blocks)
+    sender, receiver, sent, heard, lent = CopyingSender(bank, 0, has_cells=True), Receiver(bank, 300), [], [], None
+    patterns, stride, places = PATTERNS.reshape(PATTERN_COUNT, -1)[:, ID_BYTES:], HEAD_BYTES + PLACE_BYTES, set()
+    for _ in range(300):
+        count, tail, first = chance.randrange(1, 40), chance.choice([4, 1100, 1452]), chance.randrange(PATTERN_COUNT)
+        tails, data = patterns.copy(), bytearray()
+        tails[chance.randrange(PATTERN_COUNT), chance.randrange(tails.shape[1])] ^= 1
+        for probe_id in range(first, first + count):
+            which, head = probe_id + (chance.random() < 0.1) & 15, chance.randbytes(HEAD_BYTES - 1) + bytes([probe_id])
+            data += head + np.int64(count * stride + which * tails.shape[1]).tobytes()
+            sent.append(head + tails[which, :tail].tobytes())
+        train = pack([sent[-1]]).trains
+        train["count"], train["tail"], train["gap"] = count, tail, PLACE_BYTES
+        sender.send(Packets(np.frombuffer(data + tails.tobytes(), np.uint8), train))
+        if chance.random() < 0.3:
+            heard += unpack(lent) if lent else []
+            lent = receiver.receive()
+            places |= set(offsets_of(lent.trains) if lent else ())
+    heard += (unpack(lent) if lent else []) + all_heard(receiver)
+    in_order = iter(sent)
+    assert (
+        all(packet in in_order for packet in heard) and receiver.overflows() == len(sent) - len(heard) < len(sent) / 2
+    )
+    assert min(places) < BLOCK_BYTES and max(places) > blocks // 2 * BLOCK_BYTES

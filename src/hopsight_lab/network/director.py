@@ -63,9 +63,11 @@ class Director:
         self._ports: Ports
         if on_veths:
             self._ports = VethPorts(config)
+        elif config.rings:
+            self._ports = RingPorts(config, config.rings, each, is_busy)
         else:
-            self._ports = RingPorts(config, config.rings, each) if config.rings else UdpPorts(config, each, is_busy)
-        turns = [Turns(each) for _ in probers]
+            self._ports = UdpPorts(config, each, is_busy)
+        turns = [Turns(each, is_busy and isinstance(self._ports, RingPorts)) for _ in probers]
         self.workers = [
             fork_worker(self._network, self._ports, at * each + place, prober, turns[at])
             for at, prober in enumerate(probers)

@@ -22,6 +22,7 @@ from hopsight.wire.trains import Packets, TrainReceiver, TrainSender
 from hopsight_lab.network.gateway import with_shared_room
 
 TRAINS_AT_ONCE, FRAMES_AT_ONCE = 48, 8192  # measured: about a millisecond of a worker's time
+BUSY_FRAMES_AT_ONCE = 1 << 16  # derived: twice what a busy prober sends between two reads
 SOCKET_BYTES = 512 << 20  # more than the large probes that a busy prober may have unanswered
 PROBES = Shape(SENDING_RINGS, 1 << 20, 128 << 20)  # derived: more than a prober may have unanswered
 # Derived: frames for one prober or analyzer, from all the workers that send to it. Some send twice their share.
@@ -87,8 +88,8 @@ class UdpPorts:
 
 
 class RingGateway(Receiver):
-    def __init__(self, bank: Bank, bell: int) -> None:
-        super().__init__(bank, FRAMES_AT_ONCE, takes_tails=True)
+    def __init__(self, bank: Bank, bell: int, is_busy: bool = False) -> None:
+        super().__init__(bank, BUSY_FRAMES_AT_ONCE if is_busy else FRAMES_AT_ONCE, takes_tails=True)
         self._bell = bell
 
     def wait(self, seconds: float) -> bool:
@@ -104,10 +105,11 @@ class RingPorts:
     """Made before the fork. Every worker has a ring of its own to every node, so none ever waits for another.
     An analyzer on another machine is reached by UDP."""
 
-    def __init__(self, config: Config, folder: Path, workers_each: int) -> None:
+    def __init__(self, config: Config, folder: Path, workers_each: int, is_busy: bool = False) -> None:
         self._folder, self._offers = folder, dict[str, tuple[Bank, int, int]]()
+        self._with_cells = {*config.probers} if is_busy else set()
         self.gateways: dict[str, Gateway] = {
-            name: RingGateway(*self._offer(str(each.gateway), PROBES)) for name, each in config.probers.items()
+            name: RingGateway(*self._offer(str(each.gateway), PROBES), is_busy) for name, each in config.probers.items()
         }
         workers, self._banks = workers_each * len(config.probers), {}
         own = {split_address(str(each.gateway))[0] for each in config.probers.values()}
@@ -115,7 +117,8 @@ class RingPorts:
         for name, address in _destinations(config).items() - self._far.items():
             share = REPLY_SLOTS // workers_each if name in config.probers else COPY_SLOTS // workers
             slots = min(1 << (share - 1).bit_length(), MOST_IN_A_RING)
-            self._banks[name] = self._offer(address, Shape(workers, slots, slots * BYTES_PER_SLOT))[0]
+            pool_bytes = slots * BYTES_PER_SLOT * (1 + (name in self._with_cells))
+            self._banks[name] = self._offer(address, Shape(workers, slots, pool_bytes))[0]
         shared_rings.warm_up()
         trains.warm_up()
 
@@ -126,7 +129,8 @@ class RingPorts:
 
     def senders(self, worker: int) -> dict[str, Send]:
         by_udp: dict[str, Send] = {name: TrainSender(address).send for name, address in self._far.items()}
-        return by_udp | {name: CopyingSender(bank, worker).send for name, bank in self._banks.items()}
+        by_ring = {name: CopyingSender(bank, worker, name in self._with_cells) for name, bank in self._banks.items()}
+        return by_udp | {name: sender.send for name, sender in by_ring.items()}
 
     def open(self) -> None:
         """After the fork, so that the nodes' calls end with this process. Only its own user may call."""

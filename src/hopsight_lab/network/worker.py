@@ -16,6 +16,9 @@ PR_SET_PDEATHSIG = 1
 # While probes flow, a gateway is read this often. Waking a worker for each train would cost it, and the prober, more
 # than carrying the train does. Each keeps its time of arrival.
 POLL_S = 0.001
+BUSY_POLL_S = (
+    0.006  # measured: for a busy prober on rings, whose round trips then vary by so much (journal/full-plan.md)
+)
 LONGEST_SLEEP_S = 0.25  # garbage has to start even while no probe comes
 
 
@@ -23,7 +26,8 @@ class Turns:
     """Whichever of a gateway's workers is free reads it, and they send their replies in the order of their reads.
     Otherwise one's would overtake another's, which a prober takes for a sign of full queues. Made before the fork."""
 
-    def __init__(self, workers: int) -> None:
+    def __init__(self, workers: int, is_busy: bool = False) -> None:
+        self.poll_s = BUSY_POLL_S if is_busy else POLL_S
         self.reading = os.eventfd(1, os.EFD_NONBLOCK)  # a lock
         # Each worker's reads use its two signals in turn, so that no two workers ever wait for the same one.
         self.replied = [os.eventfd(at == 0) for at in range(2 * workers)]
@@ -64,7 +68,7 @@ def _forward(
             if packets is not None:
                 own ^= 1
                 before, turns.last_signal[0] = turns.last_signal[0], own
-                turns.read_at[0] = time.monotonic() + POLL_S * (not gateway.is_behind)
+                turns.read_at[0] = time.monotonic() + turns.poll_s * (not gateway.is_behind)
             os.eventfd_write(turns.reading, 1)
         elif free.poll(_until_due(network)) and time.monotonic() < network.next_due_at:
             continue
