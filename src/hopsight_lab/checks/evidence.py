@@ -86,10 +86,7 @@ def _borne_out(record: Record, alert: Alert, telling: np.ndarray) -> Iterator[st
             true += 1
     # A lost copy can move a boundary, so a little of the list may mislead.
     repeats = len(alert.evidence) - len(listed)
-    # The record stops as the last faults end, and may lack the probes that they harmed in that instant.
-    is_past_end = any(record.scenario.duration <= it.end <= alert.seen_at for it in causes_of(record, alert))
-    unrecorded = np.count_nonzero(~on_wire) * (is_past_end and not record.is_strict)
-    if true < 2 or len(alert.evidence) - true - unrecorded > record.slack(repeats + max(1, len(listed) / 10)):
+    if true < 2 or len(alert.evidence) - true > record.slack(repeats + max(1, len(listed) / 10)):
         yield f"{alert}: the wire bears out only {true} of its {len(listed)} probes"
     if unmarked := np.count_nonzero(on_wire & ~wire.marked[rows]):
         yield f"{alert} lists {unmarked} unmarked probes"

@@ -19,6 +19,7 @@ from hopsight.cluster.versions import Versions
 from hopsight.localizer.node import LocalizerNode
 from hopsight.plan.site import Site
 from hopsight.prober.prober import Prober
+from hopsight.prober.rows import SLICE_S
 from hopsight.topology.load import build_fabric
 from hopsight_lab.checks.coverage import READ_AFTER_END_S
 from hopsight_lab.drill.runner import length_s
@@ -138,7 +139,7 @@ class Simulation:
         for step in steps_of(self.scenario):
             self.change_topology(step.at, *step.edits)
         network.recorder.start(ZERO)
-        network.recorder.stop(ZERO + duration)
+        network.recorder.stop(ZERO + duration + SLICE_S)  # the last faults meet the whole slice that is being sent
 
     def run(
         self,
