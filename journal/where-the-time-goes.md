@@ -2,3 +2,63 @@
 
 **The question for a machine that runs nothing else.** At 12,000 switches, which stage holds up the slowest pages, and are the nodes computing or waiting meanwhile?
 It is asked of `larkfield-production` and of both drills on common gear, before any speed work and after each large change. Each run needs 32 cores to itself.
+
+**The answer before the speed work.** The nodes are busy, so each must be given less to do: the probers' threads spend two fifths of their time queued for a core.
+But the pages wait mostly for evidence. Of a mean of 3.2 s, 0.4 pass before the first drop, 1.2 before the switch is a suspect and 1.2 before it is proved.
+
+## How it is measured
+
+    python benchmarks/thread_times.py out/threads.jsonl hopsight drill drills/larkfield-production.yaml --out out/drill
+    python benchmarks/where_the_time_goes.py out/drill out/threads.jsonl
+
+Each fault is one request. Its first drop comes from the lab's record, and the next three stages from the localizers' logs. `written` is that of the page, so it includes any wait for the severity.
+The nodes are processes on one machine, with the lab beside them. Their times are the kernel's, for each thread. Probes are written to shared memory, so sending them counts as computing; messages between nodes are in the kernel's share.
+Time on disk is sampled once a second. A thread that sleeps waits for its next tick or message.
+
+## The limit
+
+| step | how it is counted | typical | slowest 1% |
+| --- | --- | --- | --- |
+| the first drop | The probers' links carry 8 x 50 Gbit/s, which is 3,300 large probes a second for each rack. 41 of the 300 faults take mostly those, so the slowest 1% of all are about the slowest 7% of them. Small probes are bounded by `nic_cap`, at 16,000 a second in the smallest rack | 0.04 s | 0.8 s |
+| three marked losses, the least that an alert lists | at that same cap | 0.2 s | 0.2 s |
+| the copies | the drill's mirrors take 5 to 800 ms | 0.4 s | 0.8 s |
+| a commit | measured | 0.01 s | 0.01 s |
+| **all** | | **0.6 s** | **1.8 s** |
+
+This supposes that the first drop is told from background loss at no cost, which no design can do. It is a floor and not a design.
+For the cores, [the roofline](cheaper-design.md) gives 19 ns for a probe and 42 for a copy: 1.1 cores for 37 million probes and 10.6 million copies a second.
+
+## Before: 7f78eea2
+
+`larkfield-production`, seed 92301, on 32 Xeon cores. Five simulations ran beside its last two minutes, at idle priority. All 300 faults were paged, with no false alert, and it fails the judge for 79% `partial`.
+**It took 2.9 s typically and 6.1 s for the slowest 1%: five and three times the limit.**
+
+| stage | faults | reached by half, s | by 90% | by 99% | by all | mean in it | in the slowest 10% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| first drop | 300 | 0.14 | 1.02 | 2.91 | 3.55 | 0.36 | 1.17 |
+| suspect | 300 | 1.39 | 2.51 | 4.13 | 4.54 | 1.21 | 1.59 |
+| proved | 300 | 2.66 | 4.09 | 5.78 | 6.23 | 1.24 | 1.86 |
+| written | 300 | 2.89 | 4.51 | 6.08 | 6.37 | 0.31 | 0.69 |
+| read by a client | 300 | 2.93 | 4.55 | 6.11 | 6.44 | 0.05 | 0.04 |
+
+| role | cores computing | in the kernel | queued for a core | on disk | wakes a second | busiest thread: median | 90% | most | queued | asleep |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| prober | 6.46 | 0.20 | 5.26 | 0.00 | 17587 | 52% | 52% | 53% | 39% | 10% |
+| analyzer | 4.22 | 0.29 | 1.64 | 0.00 | 8665 | 62% | 64% | 64% | 8% | 31% |
+| localizer | 5.72 | 0.16 | 2.93 | 0.00 | 9044 | 51% | 61% | 63% | 10% | 38% |
+| api | 0.63 | 0.03 | 0.79 | 0.00 | 2268 | 12% | 12% | 12% | 5% | 83% |
+| store | 0.41 | 0.15 | 1.38 | 0.22 | 5298 | 3% | 6% | 8% | 5% | 92% |
+| lab | 9.83 | 0.09 | 3.61 | 0.00 | 2483 | 62% | 64% | 64% | 22% | 16% |
+
+The system took 18.3 of 32 cores, and the host withheld 15 CPU-seconds.
+It sent 30.8 million probes a second.
+
+The tail from 90% to the last is 1.9 s. Why the ten slowest were last:
+
+| faults | why |
+| --- | --- |
+| 3 | waited 2.8 to 3.6 s for a first drop: one class of one ToR gets 1,200 probes a second |
+| 2 | took 2.8 and 3.5 s from the first drop to become a suspect, while a prober's machine was away |
+| 2 | outages of 2 ms: each needed over 300 marked drops, and 2.6 to 3.6 s for its proof |
+| 2 | waited 1.4 and 1.6 s between the proof and the page |
+| 1 | a leaf that drops large probes with their copies: 3.9 s and 80 marked drops for its proof |
