@@ -106,8 +106,8 @@ def print_processes(record: Record, path: Path) -> None:
         for pid, process in sample["processes"].items():
             for thread, times in process["threads"].items():
                 seen[role_of(process["command"]), pid, thread].append([sample["at"], times[0] == "D", *times[1:]])
-    totals = defaultdict(lambda: np.zeros(5))
-    busiest = defaultdict(lambda: defaultdict(lambda: np.zeros(2)))
+    totals = defaultdict[str | None, np.ndarray](lambda: np.zeros(5))
+    busiest = defaultdict[str | None, dict[str, np.ndarray]](lambda: defaultdict(lambda: np.zeros(2)))
     for (role, pid, _), rows in seen.items():
         lived_s, _, own, kernel, queued, turns = np.subtract(rows[-1], rows[0])
         totals[role] += np.array([own, kernel, queued, np.mean([row[1] for row in rows]) * lived_s, turns]) / span_s
