@@ -23,7 +23,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
 | [EVID1](EVID1.md) | An update for a lossy leaf can list probes that another switch dropped | wrong answer | `lab/sim/test_on_some_seeds.py` |
 | [TWIN1](TWIN1.md) | Without IP-in-IP, a small fabric pages 1% loss of replies after 4 s | late or missed | `lab/sim/test_ecn.py` |
-| [TWIN2](TWIN2.md) | One of two causes that look alike gets no page | late or missed | `lab/sim/test_look_alikes.py` |
 | [TWIN3](TWIN3.md) | Without IP-in-IP, a right alert beside a silent mirror can gain a wrong detail | wrong answer | `lab/sim/test_no_ip_in_ip.py` |
 | [FLEET1](FLEET1.md) | Quiet loss towards a rack of two NICs is paged late | late or missed | `lab/sim/test_fabrics.py` |
 | [FLEET2](FLEET2.md) | A bare rail that drops before it copies is not always told from its prober (partly fixed) | late or missed | `lab/sim/test_fabrics.py` |
@@ -1043,6 +1042,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [XDP1](XDP1.md) | On a Linux bond, AF_XDP drops replies and copies, and counts nothing | wrong answer | `wire/test_xdp.py` |
 | [XDP2](XDP2.md) | With zero copy, a full-size frame can come in two parts | wrong answer | `wire/test_xdp.py` |
 | [XDP3](XDP3.md) | An analyzer takes ERSPAN that is addressed to another machine | other | `wire/test_xdp.py` |
+| [TWIN2](TWIN2.md) | One of two causes that look alike gets no page | late or missed | `lab/sim/test_look_alikes.py` |
 
 ## Shown to be no bug, or gone with their code (13)
 

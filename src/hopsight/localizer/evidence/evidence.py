@@ -363,6 +363,7 @@ class Evidence:
         self.policers.note_refusing([node for node in self.refusing if not self.links.is_unsettled(node)], now)
         self.policers.review(now)
         self.policers.rule_out(self.known.is_nearly_dead)
+        self.policers.rule_out(self.links.stopped_tors)  # only loopbacks over all their uplinks can prove those
         self.can_loop[:] = self.policers.limits[LOOPBACKS] > TEST_RATE
         self.can_loop[self.unreachable + self.refusing + self.closed_tops] = False
         if not self.can_loop[: self.site.fabric.first_tor].all():

@@ -150,9 +150,9 @@ class Policers:
         if is_least and self.policed_at[LOOPBACKS, switch] < min(ended_by, now - RECENT_S):
             self.limits[LOOPBACKS, switch] = np.inf
 
-    def rule_out(self, is_so: np.ndarray) -> None:
-        """For each node: what takes its loopbacks has been shown to be no policer."""
-        self.limits[LOOPBACKS, is_so], self.dropping_at[LOOPBACKS, is_so] = np.inf, -np.inf
+    def rule_out(self, nodes: np.ndarray) -> None:
+        """What takes the loopbacks of those nodes, given by number or as a mask, is taken for a fault."""
+        self.limits[LOOPBACKS, nodes], self.dropping_at[LOOPBACKS, nodes] = np.inf, -np.inf
 
     def review(self, now: float) -> None:
         """It clears the mirrors' tallies that it reads."""
