@@ -444,3 +444,5 @@ By someone who wrote none of them. What this reader then changed only adds deman
 | `test_heavy_loss_still_missed`, outages on the way up | an expected failure again ([TRU20](bugs/TRU20.md)), as at c837807c | yes |
 
 The tests of TWIN2, TWIN3, FLEET1's drill and GAP1 were marked as expected failures for a time. That was undone, since each had passed before: they fail the suite until their bugs are mended.
+
+Two tests of `test_no_tunnels` asked that ToRs read `healthy` where no switch ends IP-in-IP. [That was wrong](no-tunnels.md#what-was-tried-and-dropped), and on the same runs they now ask that every switch reads `partial`.

@@ -1,7 +1,7 @@
 # Fleets in which no switch ends IP-in-IP
 
 **A prober that loses every loopback while hosts answer stops sending them, and tells every cell.** Suspects above the racks are then tried on flows whose paths were traced,
-and every suspect gets routed controls through its twins. ToRs earn `healthy` by their hosts' probes and replies; the switches above stay `partial`.
+and every suspect gets routed controls through its twins. Every switch stays `partial`.
 
 ## The problem, and where the time went
 
@@ -32,16 +32,16 @@ No idea was switched off again afterwards. A small run has 3 pods of 50 racks, 8
 | The next flow's fate, for outages of replies | 0 of 4 in time | 4 of 4 on that seed, but about one in five of others still took over 10 s |
 | The uplinks' far ends are cleared with them | | 36 of 36 on four unused seeds, the slowest in 6.1 s |
 | Flows spread over each side's links, and routed probes clear a link's far end | 5 of 9 links above the leaves | 9 of 9 |
-| A ToR's replies stand for its way up | no switch read `healthy` | 97% of the ToRs at a tenth of the size, until a prober was killed |
 
 With all but the last changes to the controls, 16 pods with a cell's share of the marked probes paged 20 of 20 faults in time on an unused seed, with a median of 3.3 s.
 
 **Neither drill has passed.** Each was run once, half way, on a machine with two or three times as much work as cores. `tenth-no-tunnels` paged 29 of 30 in time, and `larkfield-no-tunnels` 187 of 300,
 with no false alert. There the localizers made about half of their passes, and the late faults were nearly all at ToRs. Three alerts resolved late, and one gave four times the rate.
-After a prober's restart no ToR read `healthy` again; that is mended.
 
 ## What was tried and dropped
 
+- **Letting a ToR's replies stand for its way up.** 97% of the ToRs then read `healthy`, with large packets listed as untested. So did one that dropped every packet of over 128 bytes on its way up, and a small fabric called the same ToR `partial`.
+  A note beside `healthy` does not make it true, so this was taken out again.
 - **Testing only a sample of 64 of the hopeless links.** It cut the orders from 2,700 to 150, but a cell still took 0.4 to 0.5 cores, two fifths of that in reviewing those links. They are now forgotten.
 - **The same in small fabrics.** Many rules for dead switches read those shut-looking links, and were tuned with them. So a fabric with 64 such links or fewer goes on as before.
 - **Traced flows to a ToR, or over its links.** They all cross that one ToR, and overran its mirror. A link at 2% that had been paged in 3 s never was.

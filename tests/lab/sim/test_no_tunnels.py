@@ -40,17 +40,24 @@ def test_loopbacks_fall_to_a_trickle_in_three_seconds(sound: Record) -> None:
     assert sent[3:].max() < 1000
 
 
-def test_its_tors_earn_healthy_and_what_is_untested_is_said(sound: Record) -> None:
+def test_every_switch_reads_partial_and_what_is_untested_is_said(sound: Record) -> None:
     last = sound.coverage[-1]
-    assert last.not_healthy == {name for name in sound.layout.switches if not name.startswith("tor")}
+    assert last.partial == {*sound.layout.switches}
     assert any("large packets on their way up" in text for text in last.caveats)
     assert ("decap_limited", "border-0") in last.notices
 
 
-def test_so_they_do_after_a_prober_restarts() -> None:
+def test_so_it_is_after_a_prober_restarts() -> None:
     record = run(21, {"at": 6, "for": 1, "kind": "kill", "process": "prober-1"})
-    assert not any(name.startswith("tor") for name in record.coverage[-1].not_healthy)
+    assert record.coverage[-1].partial == {*record.layout.switches}
+    assert ("decap_limited", "border-0") in record.coverage[-1].notices
     assert loopbacks_by_second(record)[10:].max() < 1000
+
+
+def test_a_tor_that_drops_every_large_packet_on_its_way_up_does_not_read_healthy() -> None:
+    fault = {"switch": "tor-1-3", "rate": 1, "direction": "up", "stage": "egress", "min_bytes": 128}
+    record = run(11, {"at": 0, "kind": "loss", "expect": "not_healthy"} | fault)
+    assert ["tor-1-3" in reading.not_healthy for reading in record.coverage if reading.seen_at >= 10] == [True, True]
 
 
 def test_loopbacks_are_sent_again_once_one_comes_home() -> None:

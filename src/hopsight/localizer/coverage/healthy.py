@@ -6,7 +6,6 @@ counts against every switch that may have lost it, less what a proved fault expl
 
 Only probes whose path is certain count: loopbacks, and at a ToR those to its own hosts.
 Only large ones do, since what drops small packets drops those too; but a reply is always small.
-Where no loopback comes home at all, a ToR's replies are the only test of its way up, and each view says so.
 
 Pinned loopbacks may all take one member of a bundle. So where an uplink is a bundle, each loopback that is routed home
 from its lower end stands for the pinned ones too, and its loss counts for as many. Of marked loopbacks
@@ -301,8 +300,6 @@ class LossBounds:
         """Its last three axes are node, way and class."""
         fabric = self._evidence.site.fabric
         tests = _sum_by_test(odds.reshape(-1, *odds.shape[-3:]), fabric.first_tor, fabric.is_empty_rack)
-        unlooped = fabric.first_tor + np.flatnonzero(self._evidence.is_below_closed[fabric.first_tor : len(fabric)])
-        tests[:, unlooped, :, TOR_TESTS.index(BOUNCE)] = tests[:, unlooped, :, TOR_TESTS.index(DOWN)]
         return np.asarray(tests.reshape(*odds.shape[:-3], *tests.shape[1:]))
 
 
