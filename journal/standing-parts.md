@@ -63,4 +63,5 @@ The deadline of 50 s after a gap was left as it is. A flapping fault that shows 
 ## A rise is measured from what the fault was losing when it paged
 
 In `corrupting-link` a page rested on 4 losses of 7,940, half the truth. A later spell of 10 in 1,427 was 14 times that, and paged again. The table's correction of the first rate had been forgotten with its spell.
-The spell before the present one now counts too, and the rise is 7 times. **The rate of that update is still six times too high.** It came just after a prober began to lose replies, behind policed mirrors; that cause was not checked.
+The spell before the present one now counts too, and the rise is 7 times. The rate of that update was still six times too high. Seven of its ten losses were the link's, close together by chance, and three were a prober's.
+The table had taken the best of some thirty places for a rise at the odds that one would need. A rise now pays the logarithm of the losses before it, and that update is not written.

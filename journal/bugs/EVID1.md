@@ -1,6 +1,6 @@
 # EVID1: An update for a lossy leaf can list probes that another switch dropped
 
-- **State:** open
+- **State:** fixed
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_on_some_seeds.py::test_a_fault_that_spreads_to_the_whole_tor_pages_though_that_was_listed_as_a_cause`
 
@@ -8,6 +8,8 @@
 The test said nothing false at c837807c, though [TRU21](TRU21.md) records the same at `9ffa64ad`.
 A leaf's alert in [OUT24](OUT24.md)'s test once listed two such probes of three, and so did a ToR's in `cells:81000004`.
 
-**Cause.** Not traced. In `cells:81000004` a neighbour's fault that was not yet proved had dropped them. The listed boundaries were true there.
+**Cause.** The ToR's later proofs named only its other uplink, since the leaf's fault explained part of what it lost on this one. The leaf's next proof then took all of that link's losses.
+Its table left a link out only if the far end lost twice the proof's rate, which those very losses had raised. In `cells:81000004` a neighbour's fault that was not yet proved had dropped them. The listed boundaries were true there.
 
-**Fix.** None tried.
+**Fix.** A rise must show without the links to neighbours that lose twice what the alert says. Probes that vanished beside a neighbour with any proved fault are listed last
+(`tests/localizer/test_listing.py::test_probes_bound_for_a_faulty_neighbour_are_listed_last`).

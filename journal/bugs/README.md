@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (98)
+## Open, or partly fixed (96)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -21,9 +21,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none (partly fixed) | late or missed | `lab/sim/test_open_details.py` |
 | [FAB4](FAB4.md) | Below a switch that corrupts everything, a second corrupting switch is not paged (partly fixed) | late or missed | `lab/sim/test_retests.py` |
 | [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
-| [EVID1](EVID1.md) | An update for a lossy leaf can list probes that another switch dropped | wrong answer | `lab/sim/test_on_some_seeds.py` |
 | [TWIN1](TWIN1.md) | Without IP-in-IP, a small fabric pages 1% loss of replies after 4 s | late or missed | `lab/sim/test_ecn.py` |
-| [TWIN3](TWIN3.md) | Without IP-in-IP, a right alert beside a silent mirror can gain a wrong detail | wrong answer | `lab/sim/test_no_ip_in_ip.py` |
 | [FLEET1](FLEET1.md) | Quiet loss towards a rack of two NICs is paged late | late or missed | `lab/sim/test_fabrics.py` |
 | [FLEET2](FLEET2.md) | A bare rail that drops before it copies is not always told from its prober (partly fixed) | late or missed | `lab/sim/test_fabrics.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
@@ -105,10 +103,12 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (933)
+## Fixed (935)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
+| [EVID1](EVID1.md) | An update for a lossy leaf can list probes that another switch dropped | wrong answer | `lab/sim/test_on_some_seeds.py` |
+| [TWIN3](TWIN3.md) | Without IP-in-IP, a right alert beside a silent mirror can gain a wrong detail | wrong answer | `lab/sim/test_no_ip_in_ip.py` |
 | [A1](A1.md) | One slow reply stops a prober finding losses for good, and the switch reads healthy | wrong answer | `lab/sim/test_after_a_stall.py`, `prober/test_patience.py` |
 | [A2](A2.md) | Probes that were only delayed raise a critical alert | wrong answer | `lab/sim/test_deep_queues.py` |
 | [A3](A3.md) | Adding a traffic class one node at a time breaks the other nodes | wrong answer | `cluster/test_mixed_settings.py` |

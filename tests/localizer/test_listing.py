@@ -4,9 +4,12 @@ import numpy as np
 
 from hopsight.base.records import Evidence
 from hopsight.localizer.events import Events
+from hopsight.localizer.evidence.known import new_fault, on_port
+from hopsight.localizer.evidence.losses import EATEN, next_hops
+from hopsight.localizer.evidence.places import ENTERING
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
-from hopsight.topology.graph import DOWN, UP
+from hopsight.topology.graph import DOWN, UP, UPPER, port_towards
 
 TOR = "tor-1-1"
 
@@ -90,3 +93,15 @@ def test_those_lost_towards_a_neighbour_that_loses_on_its_other_links_too_come_l
         bench.probe(bench.loopbacks("border-*"), seconds=3, rate=48_000)
         listed = Events(bench.evidence).of(bench.verdict("border-1"), Aim(DOWN, 0), bench.now).evidence
         assert "spine-0-0" not in {it.next for it in listed}
+
+
+def test_probes_bound_for_a_faulty_neighbour_are_listed_last(bench) -> None:
+    """That ToR's proof names only its other uplink, though all of it drops probes with their copies."""
+    leaf, known = "leaf-1-1", bench.evidence.known
+    bench.drop(leaf, 0.002, ahead="tor-*")
+    bench.drop(TOR, 0.004, behind="leaf-*", eats_copy=True)
+    other_uplink = port_towards(bench.site.graph, tor := bench.number[TOR], UPPER, bench.number["leaf-1-0"])
+    known.set(tor, on_port(known.places, new_fault(tor, mode=EATEN, rate=0.004), other_uplink, ENTERING))
+    bench.probe(bench.loopbacks("leaf-1-*"), 4, rate=48_000)
+    rows = bench.verdict(leaf).rows
+    assert tor not in next_hops(rows)["node"]

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from hopsight.base.records import Loss
+from hopsight.base.records import Loss, Part
 from hopsight.localizer.events import Events
 from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.search.trial import Aim
@@ -150,3 +150,16 @@ def test_losses_whose_probes_went_uncounted_are_not_told_as_far_heavier_loss(ben
     monkeypatch.setattr(bench.evidence.passages, "add", add_few)
     bench.probe(routes, 1)
     assert told(bench, SPINE).estimate == pytest.approx(rate, rel=0.5)
+
+
+def test_a_few_losses_close_together_are_no_rise_of_a_rate_that_rests_on_many(bench):
+    route = bench.loopbacks(SPINE)[:1]
+    for lost in [1, 0] * 30 + [3] * 4:
+        for _ in bench.rounds(0.125):
+            bench.drops.clear()
+            bench.send(route, 20)
+            bench.drop(SPINE, 1, behind="border-*")
+            for _ in range(lost):
+                bench.send(route, 1, run=1)
+    fault, _ = Events(bench.evidence).read_signature(bench.number[SPINE], Part(kind="loss", loss=Loss.measured(9, 9e3)))
+    assert Findings(bench.evidence, fault, bench.now).rate.loss.estimate < 0.002

@@ -195,3 +195,18 @@ def test_a_fault_that_was_proved_east_west_is_not_said_to_go_up_for_what_neighbo
     bench.probe(crossings + bench.loopbacks("spine-0-1"), seconds=1)
     event = Events(bench.evidence).of(bench.verdict(spine, since=first_row), Aim(DOWN, 0), bench.now)
     assert event.direction != "up"
+
+
+def test_small_probes_that_came_only_as_a_fault_ended_were_not_spared(bench) -> None:
+    routes = bench.loopbacks(LEAF)
+    bench.drop(LEAF, 0.05, ahead="tor-*")
+    bench.probe(routes, 2, rate=2000, large=True)
+    for _ in bench.rounds(0.125):
+        bench.send(routes, 20, large=True)
+        bench.drops.clear()
+        bench.send(routes, 160)
+    for _ in bench.rounds(0.5):
+        bench.send(routes, 20, large=True)
+        bench.send(routes, 20)
+    size = Findings(bench.evidence, whole_switch(bench, LEAF, 0.05), bench.now).of["size"]
+    assert not size.shown

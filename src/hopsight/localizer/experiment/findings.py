@@ -6,6 +6,7 @@ It is a likelihood ratio, so it may be looked at as often as one likes.
 
 import math
 from collections.abc import Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -30,6 +31,7 @@ from hopsight.localizer.experiment.table import (
     SIZE,
     UNSURE,
     WAY,
+    Table,
     chip_mates_across,
     table_of,
 )
@@ -78,23 +80,23 @@ class Finding(NamedTuple):
 class Findings:
     def __init__(self, evidence: Evidence, fault: np.void, now: float, least_rate: float = 0.0) -> None:
         """Its lost runs are read at `least_rate`, if that is above the fault's own."""
+        self._read = partial(table_of, evidence, fault, now, least_rate)
         self._graph, self._classes, self._fault = evidence.site.graph, [*evidence.site.probing.classes], fault
         self._flows, self._first_place = evidence.flows, int(evidence.places.first[fault["node"]])
-        self._whole, self._may_lack_losses = (
-            table_of(evidence, fault, now, least_rate),
-            _may_lack_losses(evidence, fault),
-        )
+        self._whole, self._may_lack_losses = self._read(), _may_lack_losses(evidence, fault)
         self.has_other_ports = self._whole.has_other_ports
         self.rate = self.rate_since(-math.inf)
-        if self.rate and self.rate.loss.estimate > max(
-            2 * fault["rate"], least_rate, LOUD
-        ):  # chance then takes more of one run
-            self._whole = table_of(evidence, fault, now, self.rate.loss.estimate)
+        if self.rate and self.rate.loss.estimate > max(2 * fault["rate"], least_rate, LOUD):
+            self._read = partial(table_of, evidence, fault, now, self.rate.loss.estimate)  # chance takes more of a run
+            self._whole = self._read()
             self.rate = self.rate_since(-math.inf)
         # What was lost before the fault's first loss was another's, even if nothing shows that its rate then changed.
         began_at = max(self.rate.since, self.rate.lost_at.min() - 2 * RECENT_S) if self.rate else -math.inf
-        self._table = self._whole.since(began_at)
-        self._here = self._table.counts[:, :, HERE]
+        self._table = self._spell = self._whole.since(began_at)
+        # A fault that has ended spares nothing, and in its last moment it took only the probes that were sent first.
+        if self.rate and (last_at := self.rate.steady[0, -1]) < self._table.times[-1]:
+            self._spell = self._table.before(last_at)
+        self._here = self._spell.counts[:, :, HERE]
         self.of: dict[Comparison, Finding] = {
             "link": self._link(),
             "chip": self._chip(),
@@ -106,12 +108,14 @@ class Findings:
     @property
     def loses_beside(self) -> bool:
         """For a link or chip: whether the other ports of its side lose more than a sound switch, and not far less."""
-        here, beside = self._here, self._table.counts[:, :, [SAME_CHIP, ELSEWHERE]]
+        here, beside = (self._table.counts[:, :, places] for places in (HERE, [SAME_CHIP, ELSEWHERE]))
         is_far_less = _loses_far_less(beside, here, WIDE_MARGIN**2)
         return _loses(beside[EVENTS].sum(), beside[PROBES].sum(), 2 * CLEAR_ODDS) and not is_far_less
 
-    def rate_since(self, moment: float) -> Rate | None:
-        rate = rate_of(self._whole.since(moment), self._first_place, self._classes)
+    def rate_since(self, moment: float, told_rate: float = 1.0) -> Rate | None:
+        """Without the links to neighbours that are known to lose far more than `told_rate`."""
+        table = self._read(told_rate) if told_rate < self._fault["rate"] else self._whole
+        rate = rate_of(table.since(moment), self._first_place, self._classes)
         if rate and self._may_lack_losses:
             rate.loss.high = 1.0
         return rate
@@ -140,21 +144,23 @@ class Findings:
         return any(getattr(said, name) != widest and self._belies(it, said) for it, (name, widest) in DETAILS.items())
 
     def _belies(self, comparison: Comparison, said: Part) -> bool:
+        here = self._table.counts[:, :, HERE]
         if comparison == "size":
-            small, large = (self._here.take(size, SIZE) for size in range(2))
+            small, large = (here.take(size, SIZE) for size in range(2))
             return bool(small[EVENTS].sum() >= LEAST_EVENTS and _odds_of_sparing(large, small) < -SPARED_ODDS)
         if comparison == "class":
             spared = [at for at, name in enumerate(self._classes) if not is_within(name, said.traffic_class)]
             axis = CLASS
         elif self._fault["slot"] >= BY_CHIP and self._fault["slot"] & ~1 != BY_WHOLE_CHIP:
-            own, other = (self._ways()[way] for way in ((DOWN, UP) if said.direction == "down" else (UP, DOWN)))
+            ways = self._ways(self._table)
+            own, other = (ways[way] for way in ((DOWN, UP) if said.direction == "down" else (UP, DOWN)))
             is_echo = _loses_far_less(other, own, WIDE_MARGIN**2)  # its own losses, with the far end's copies missing
             return _loses(other[ONE_WAY].sum(), other[PROBES].sum(), RIVAL_ODDS) and not is_echo
         else:
             axis, spared = WAY, {"down": [UP], "up": [DOWN], "across": [DOWN, UP]}[said.direction]
         losses = self._table.losses
         losses = losses[(losses["cell"][:, PLACE] == HERE) & np.isin(losses["cell"][:, axis], spared)]
-        arm = self._here.take(spared, axis)[PROBES]
+        arm = here.take(spared, axis)[PROBES]
         # A loss whose link no copy shows may be a dead switch's, further on. A fault here would take loopbacks too.
         if WIDE_MARGIN * arm[..., 1, :].sum() > arm.sum():
             losses = losses[losses["neighbour"] != NONE]
@@ -171,19 +177,19 @@ class Findings:
         has_mates, found = np.count_nonzero(graph.chip[side] == graph.chip[port]) > 1, Finding(port != NONE, [])
         if len(side) > 1:
             others = "the chip's other links" if has_mates and len({*graph.chip[side]}) > 1 else "the other links"
-            arms = self._here, self._table.counts[:, :, SAME_CHIP if has_mates else ELSEWHERE]
+            arms = self._here, self._spell.counts[:, :, SAME_CHIP if has_mates else ELSEWHERE]
             found = _compare("link", ["on this link", f"on {others}"], arms, [True, None], may_lose=True)
         if not chip_mates_across(graph, port):
             return found
         # No way through the switch meets both at the same stage, so the ways are pooled.
-        pooled = [self._table.counts[:, :, place].sum(axis=WAY) for place in (HERE, SAME_CHIP)]
+        pooled = [self._spell.counts[:, :, place].sum(axis=WAY) for place in (HERE, SAME_CHIP)]
         across = _compare("link", ["on this link", "on the chip's other links"], pooled, [True, None], may_lose=True)
         return Finding(found.shown and across.shown, (found.arms or across.arms[:1]) + across.arms[1:])
 
     def _chip(self) -> Finding:
         if not BY_CHIP <= self._fault["slot"] < BY_PORT:
             return Finding(None, [])
-        arms = self._here, self._table.counts[:, :, ELSEWHERE]
+        arms = self._here, self._spell.counts[:, :, ELSEWHERE]
         return _compare("chip", ["on this chip", "on the other chips"], arms, [True, None], may_lose=True)
 
     def _class(self, evidence: Evidence, now: float) -> Finding:
@@ -222,9 +228,9 @@ class Findings:
         arms = [self._here.take(size, SIZE) for size in (1, 0)]
         return _compare("size", ["among large probes", "among small probes"], arms, [True, None], may_lose=True)
 
-    def _ways(self) -> dict[int, np.ndarray]:
+    def _ways(self, table: Table) -> dict[int, np.ndarray]:
         """The arms by way. A loopback that turns back at the switch shows none, except on one link."""
-        counts, fault = self._table.counts, self._fault
+        counts, fault = table.counts, self._fault
         ways = {way: counts[:, :, HERE, way] + counts[:, :, BACK, way] for way in (DOWN, UP, ACROSS)}
         if fault["port"] != NONE and side_of(self._graph, int(fault["port"])) == UPPER:
             entering, leaving = (HERE, BACK) if fault["slot"] & 1 == ENTERING else (BACK, HERE)
@@ -235,7 +241,7 @@ class Findings:
     def _direction(self) -> Finding:
         """A probe that goes up through a switch has just gone down through it, and has shrunk since. So it shows that
         the way up is spared only if it is small, and only against loss that would not have taken it the first time."""
-        ways, pattern = self._ways(), self._fault["pattern"]
+        ways, pattern = self._ways(self._spell), self._fault["pattern"]
         for arm in ways.values():
             arm[UNSURE], arm[EVENTS] = arm[UNSURE] + arm[EVENTS] - arm[ONE_WAY], arm[ONE_WAY]
         if self._fault["slot"] >= BY_CHIP:
@@ -311,7 +317,9 @@ def _odds_of_sparing(hit: np.ndarray, other: np.ndarray) -> float:
 
 
 def _loses_far_less(arm: np.ndarray, other: np.ndarray, factor: float = WIDE_MARGIN) -> bool:
-    return bool(factor * arm[LOST].sum() * other[PROBES].sum() < other[LOST].sum() * arm[PROBES].sum())
+    """No arm loses more than all its probes, though a run that no copy showed is counted only among the lost."""
+    (lost, probed), (others_lost, others_probed) = ((it[LOST].sum(), it[PROBES].sum()) for it in (arm, other))
+    return bool(factor * lost * max(others_probed, others_lost) < others_lost * probed)
 
 
 def _loses(events: float, probed: float, odds: float) -> bool:

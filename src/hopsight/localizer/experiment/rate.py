@@ -145,6 +145,7 @@ def _steady_moments(lost: np.ndarray, probed: np.ndarray, weight: float) -> slic
         # Every fault begins and ends, so that takes less to believe than any other change.
         odds -= np.where((so_far[:-1] == 0) | (so_far[:-1] == so_far[-1]), CLEAR_ODDS, RIVAL_ODDS)
         before, after = so_far[:-1] * (expected[-1] - expected[:-1]), (so_far[-1] - so_far[:-1]) * expected[:-1]
+        odds -= (after > before) * np.log((weight * so_far[:-1]).clip(1))  # a run of bad luck can begin at any loss
         odds[np.maximum(before, after) < 2 * np.minimum(before, after)] = -np.inf
         if odds[best := int(odds.argmax())] < 0:
             break

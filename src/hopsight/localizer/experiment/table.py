@@ -10,7 +10,7 @@ import numpy as np
 from hopsight.cluster.messages import CORRUPTED, HEALTH_S, HELD, LARGE, PINNED, SILENT_HOST, SLOW_HOST, SORTS, TAIL
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.flows import MOMENT_S
-from hopsight.localizer.evidence.known import ANY
+from hopsight.localizer.evidence.known import ANY, changed
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, take
 from hopsight.localizer.evidence.places import ALL, BY_ALL, BY_CHIP, BY_PORT, BY_WHOLE_CHIP, ENTERING, LEAVING, side_at
@@ -59,9 +59,16 @@ class Table(NamedTuple):
         losses["cell"][:, MOMENT] -= first
         return self._replace(counts=self.counts[:, first:], losses=losses, times=self.times[first:])
 
+    def before(self, moment: float) -> "Table":
+        """Of the probes that were sent until then."""
+        end = int(np.searchsorted(self.times, moment))
+        losses = self.losses[self.losses["cell"][:, MOMENT] < end]
+        return self._replace(counts=self.counts[:, :end], losses=losses, times=self.times[:end])
 
-def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float = 0.0) -> Table:
-    """Lost runs are read at the highest rate that the fault has lately had, and at least at `least_rate`."""
+
+def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float = 0.0, told_rate: float = 1.0) -> Table:
+    """Lost runs are read at the highest rate that the fault has lately had, and at least at `least_rate`. Neighbours'
+    faults are compared with `told_rate` if that is below its own, which their losses may have raised."""
     node, passages = int(fault["node"]), evidence.passages
     since = min(now - SPAN_S, max(evidence.history.counted_since[node], now - QUIET_S))
     since = max(since, passages.whole_since, evidence.log.since(0)["at"][0] if evidence.log.first else since)
@@ -71,7 +78,8 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
     since = crossed["sent_by"].min(initial=now)
     moments = int((now - since) / moment_s) + 1
     counts = np.zeros((COUNTS, moments, LEFT_OUT + 1, WAYS, evidence.site.classes, 2, 2))
-    stage, place_of, own_ports, has_other_ports = _places_of_ports(evidence, fault, crossed)
+    at_least = changed(fault, rate=min(fault["rate"], told_rate))
+    stage, place_of, own_ports, has_other_ports = _places_of_ports(evidence, at_least, crossed)
 
     def cells(sent_by: np.ndarray, ports: np.ndarray, at_stage: np.ndarray | int, hops: np.ndarray) -> tuple:
         is_looped, moment = hops["cell"] & PINNED > 0, ((sent_by - since) / moment_s).astype(int).clip(0, moments - 1)

@@ -77,7 +77,8 @@ def _lacks_witness(weighing: Weighing) -> np.ndarray:
 
 def _by_far_end(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     """A probe that vanished on a link may be either end's. For each loss: of all that have lately vanished beside the
-    far end, the share that were on its other links. That speaks for a fault of its own, which is yet to be proved."""
+    far end, the share that were on its other links. That speaks for a fault of its own, which is yet to be proved.
+    One that has been proved may be wider than its proof, so it counts by its rate, wherever it is."""
     node, ends, lately = weighing.fault["node"], _ends_of(weighing.rows), evidence.log.since(0)
     lately = lately[np.searchsorted(lately["at"], weighing.rows["at"].max() - ACTIVE_S) :]
     others = _ends_of(lately)[(lately["loss"]["flags"] & UNMARKED == 0) & (lately["explained"] < BACKGROUND)]
@@ -87,7 +88,9 @@ def _by_far_end(evidence: Evidence, weighing: Weighing) -> np.ndarray:
         for some in (others, others[(others != node).all(axis=1)])
     )
     far_ends = np.where(ends[:, 0] == node, ends[:, 1], ends[:, 0])
-    return np.asarray((elsewhere / (beside + 1))[far_ends] * (ends != NONE).all(axis=1))
+    proved = evidence.known.faults["rate"]
+    shares = np.maximum(elsewhere / (beside + 1), proved / (proved + weighing.fault["rate"]))
+    return np.asarray(shares[far_ends] * (ends != NONE).all(axis=1))
 
 
 def _ends_of(rows: np.ndarray) -> np.ndarray:
