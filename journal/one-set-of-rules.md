@@ -2,7 +2,7 @@
 
 **Decision:** the flag for a large fleet is gone. Its size sets one number, `crowding`, which rises from 0 at 250 switches to 1 at 1,000, and the budgets follow from that (`localizer/budget.py`).
 The rules of the screen and of trials hold at every size, and [shadows](shadows.md#in-every-fabric) are sent in every fabric.
-That costs a small fabric about 0.3 s at the median. A few budgets are still zero or unlimited at one end, and [two checks](#what-still-goes-by-size) go by how busy the probers are.
+That costs a small fabric about 0.3 s at the median. A few budgets are still zero or unlimited at one end, and [one rule](#what-still-goes-by-size) goes by how busy the probers are.
 
 ## The problem
 
@@ -65,8 +65,7 @@ These had a weight of 0 in a small fabric, or were off there. They now hold ever
 ## What still goes by size
 
 - Budgets that are zero or unlimited at one end, as in the table above. A crowded fleet has no shadows for mere hunches. The sweep variant `large-fleet` searches that end, and stays.
-- A busy prober (`Rates.is_busy`) plans otherwise. Its links get too few loopbacks for `coverage/uneven_links.py`, and only its racks need `search/top_ups.py`.
-- A lossy prober leaves its racks to the others only if there are more racks than marked probes can watch (`search/lossy_probers.py`).
+- A busy prober (`Rates.is_busy`) plans otherwise. Only its racks get `search/top_ups.py`, in place of the headroom that other probers' baselines have.
 
 ## Measured
 

@@ -25,7 +25,7 @@ read healthy. Loss on the way down is alerted in time, and with a sound prober s
 **In the audit.** The audit's late ToRs had been put down to their policed mirrors, untraced. We simulated `crowded --seed 470001` without its failing nodes,
 with its quiet ToR faults moved into the 20 s in which one of its two probers loses 0.2%. Thirteen ToRs were no suspects after 7 to 10 s, and all were that prober's. [scarce-copies.md](../scarce-copies.md) has the runs.
 
-**Second fix.** The attempt above, kept this time, for fleets of over 40 racks (`search/lossy_probers.py`). It had been judged on small fabrics, where marked watches hide the need.
+**Second fix.** The attempt above, kept this time (`search/lossy_probers.py`), at first for fleets of over 40 racks and now for all. It had been judged on small fabrics, where marked watches hide the need.
 The prober stands down by the same message as one that stutters, so it takes its racks back if the others fail. It sends 4,000 marked loopbacks a second to the top switches meanwhile,
 and returns about 11 s after its loss ends. In the test the three ToRs are paged in 1.0 to 2.0 s, and in one drill of it on real processes within 2.9 s.
 As first written, every prober sent those loopbacks for a moment at its start. That moved every simulation's draws and failed twenty pinned tests, until cfa9218c. We had not compared the draws.

@@ -1,4 +1,4 @@
-"""Among many racks, a prober that loses probes leaves its own to the others, for as long as that helps."""
+"""A prober that loses probes leaves its own to the others, for as long as that helps."""
 
 from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario
@@ -11,7 +11,7 @@ STOOD_DOWN = "so the others probe its racks"
 
 
 def run(duration: float, *events: dict, **fields: object) -> Record:
-    fields |= {"seed": 1, "duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": events}
+    fields = {"seed": 1, "duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": events} | fields
     return Simulation(Scenario.model_validate(fields)).run()
 
 
@@ -25,6 +25,11 @@ def test_it_stands_down_in_a_fleet_of_several_cells_and_takes_its_racks_back_onc
     assert not findings_of(record).problems
     seconds = seconds_stood_down(record)
     assert {*range(4, 9)} <= {*seconds} and max(seconds) < 22
+
+
+def test_it_stands_down_among_a_few_racks_too() -> None:
+    record = run(6, LOSSY, fabric=FABRIC | {"tors_per_pod": 2})
+    assert not findings_of(record).problems and 5 in seconds_stood_down(record)
 
 
 def test_it_takes_all_the_racks_when_the_only_sound_prober_dies() -> None:

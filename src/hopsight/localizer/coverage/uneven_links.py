@@ -36,24 +36,18 @@ class UnevenLinks:
         self.lossy: list[int] = []
 
     def add(self, rows: np.ndarray, is_steady: np.ndarray) -> None:
-        """A boost's loopbacks all take one route, so its losses are left out. A busy prober's cannot all be told from
-        steady ones, and it sends too few over a link for this test."""
-        if not self._evidence.site.rates.is_busy:
-            losses = rows["loss"]
-            is_looped = (losses["nic"] == NONE) & (losses["flags"] == UNMARKED)
-            self._log.add(shortened(rows, is_looped & is_steady & (rows["explained"] < BACKGROUND)))
+        """A boost's loopbacks all take one route. Its losses are left out, or else count as one with that route's."""
+        is_looped = (rows["loss"]["nic"] == NONE) & (rows["loss"]["flags"] == UNMARKED)
+        self._log.add(shortened(rows, is_looped & is_steady & (rows["explained"] < BACKGROUND)))
 
     def review(self, counts: np.ndarray, avoided: Avoided, now: float) -> None:
         """Once in each period. `counts` are as `Baselines.counts`."""
-        evidence, fabric, rows = self._evidence, self._evidence.site.fabric, self._log.since(0)
-        if evidence.site.rates.is_busy:
-            return
+        evidence, fabric, rows = self._evidence, self._evidence.site.fabric, self._log.after(now - WINDOW_S)
         self._avoided_at[[*avoided.switches, *avoided.spared]] = now
         self._avoided_at[(evidence.known.faults["rate"] > 0) | ~evidence.can_loop] = now  # a standby orders nothing
         looped, self._reviews = self._looped[self._reviews % PERIODS], self._reviews + 1
         looped[:] = counts[: len(fabric), BOUNCE].sum(axis=(1, 2))
         looped[: fabric.first_tor] += counts[: fabric.first_tor, UP].sum(axis=(1, 2))
-        rows = rows[np.searchsorted(rows["at"], now - WINDOW_S) :]
         explain(evidence.known, rows)
         is_on_route = np.arange(rows["path"].shape[1]) < rows["hops"][:, None]
         is_policed = (np.isfinite(evidence.policers.limits[LOOPBACKS, rows["path"]["node"]]) & is_on_route).any(axis=1)

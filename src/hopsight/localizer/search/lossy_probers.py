@@ -10,16 +10,13 @@ from hopsight.localizer.search.screen import MOST_TOR_NOISE
 from hopsight.topology.domains import domains_of
 from hopsight.topology.reach import reach_of
 
-MOST_WATCHED_RACKS = 40  # measured: in a fleet of 50, faults beside such a prober were missed
-
 
 def to_stand_down(evidence: Evidence, now: float) -> list[str]:
     """None, unless as many of its domain are sound, and those reach all its switches. The probers' cell decides."""
     site, baselines = evidence.site, evidence.baselines
     rates = evidence.known.faults["rate"][len(site.fabric) :].tolist()
     lossy = [name for name, rate in zip(site.fabric.prober_names, rates, strict=True) if rate > MOST_TOR_NOISE]
-    fleet = site.scope.folding.fleet if site.scope.folding else site.fabric
-    if not (lossy and site.scope.owned[len(site.fabric)]) or len(fleet) - fleet.first_tor <= MOST_WATCHED_RACKS:
+    if not (lossy and site.scope.owned[len(site.fabric)]):
         return []
     sound, found = {name for name, told in baselines.fresh(now).items() if not told.deaf}.difference(lossy), list[str]()
     for domain in domains_of(site.fabric):
