@@ -42,6 +42,7 @@ from hopsight.localizer.tuning import (
     LOUD,
     QUIET_S,
     SEARCH_STEP,
+    SHUT_S,
     SILENT_S,
     SMALL_SHARE,
     SOUGHT,
@@ -82,6 +83,13 @@ def _lacks_only_controls(trial: Trial) -> bool:
         return False
     may_page = lead["pattern"] == RANDOM and SOUGHT[LOUDER] / 2 < lead["rate"] < LOUD
     return bool(may_page and lead["port"] == NONE and lead["events"] > ENOUGH)
+
+
+def _is_held_up(trial: Trial) -> bool:
+    """Whether it has had several random losses, and a whole layer of its neighbours would explain them too."""
+    lead = trial.lead
+    is_random = lead is not None and lead["pattern"] == RANDOM and lead["rate"] < GROSS_LOSS
+    return bool(lead is not None and is_random and lead["events"] > 2 * LEAST_EVENTS and trial.rival == NONE)
 
 
 class Streams:
@@ -171,7 +179,7 @@ class Streams:
             streams += self.through(trial.node, other, (1 - FOCUS) * rate, run)
         if trial.is_promising and not trial.is_everyday and (trial.fault is None or trial.wait is Wait.rival):
             controlled = replace(controlled, cell=aim.cell) if self._is_policed(trial.node) else controlled
-            streams += self._controls(trial, controlled, rate / 2, run)
+            streams += self._controls(trial, controlled, rate / 2, run, now)
         if link is not None:
             streams += self._for_hidden_links(link, aim, rate / 2, run, now)
         elif trial.is_promising and lead is not None:
@@ -406,7 +414,7 @@ class Streams:
                 streams += self._over_members(node, each, rate / len(aims) / 2, run)
         return streams
 
-    def _controls(self, trial: Trial, aim: Aim, rate: float, run: int) -> list[Stream]:
+    def _controls(self, trial: Trial, aim: Aim, rate: float, run: int, now: float) -> list[Stream]:
         """Probes that cross its rivals and not the suspect."""
         graph, node, switches = self._site.graph, trial.node, len(self._site.fabric)
         if node >= switches:
@@ -447,7 +455,9 @@ class Streams:
             # Once it has lost enough, only controls add to its odds. A zigzag is as good as several of these.
             has_enough = trial.wait is Wait.rival and trial.lead is not None and trial.lead["events"] > ENOUGH / 2
             round_rate = rate * (ZIGZAG_VISITS if has_enough else 1)
-            if self._is_policed(node) and (beside := self._round(node, lower, aim.cell, round_rate, run)):
+            if _is_held_up(trial) and self._loopbacks_have_stopped(node, aim.side, now):
+                streams += self._through_twins(trial, aim, rate, run)
+            elif self._is_policed(node) and (beside := self._round(node, lower, aim.cell, round_rate, run)):
                 streams += beside
             elif lower < switches and self._can_loop(lower):
                 streams.append(Stream(ZIGZAG, lower, rate / (2 - (trial.wait is Wait.rival)), aim.cell, run))
@@ -490,6 +500,13 @@ class Streams:
         others = [node for node in below if node not in waiting] if waiting else []
         return self._random.sample(others, min(len(others), CONTROL_TORS))
 
+    def _loopbacks_have_stopped(self, node: int, side: int, now: float) -> bool:
+        """At all of its neighbours on that side. It takes seconds more to learn that they will not come back."""
+        graph = self._site.graph
+        peers = [peer for peer in graph.peer[ports_of(graph, node, side)].tolist() if peer < self._site.nodes]
+        passed_at = self._evidence.links.table["passed_at"]
+        return all(passed_at[ports_of(graph, peer)].max() < now - SHUT_S for peer in peers)
+
     def _awaits_twins(self, trial: Trial) -> bool:
         """Whether only a whole layer rivals a switch above the racks that no loopback visits. Few of its controls may
         cross that layer, and its own traced flows would outweigh them."""
@@ -502,20 +519,19 @@ class Streams:
     def _through_twins(self, trial: Trial, aim: Aim, rate: float, run: int) -> list[Stream]:
         """Routed probes that meet its neighbours on the aim's side, and come to them by other switches. The
         suspect's own are most of what those neighbours get, so nothing else shows that they do not all lose alike.
-        A few twins get them only once that has held up many random losses: whole runs are placed there by how evenly
+        A few twins get them only once that has held up random losses: whole runs are placed there by how evenly
         routing spreads them."""
         graph, node, lead = self._site.graph, trial.node, trial.lead
         peer = int(graph.peer[ports_of(graph, node, aim.side)].min())
         twins = graph.peer[ports_of(graph, peer, 1 - aim.side)].tolist() if peer < len(self._site.fabric) else []
         twins = [twin for twin in twins if node != twin < len(self._site.fabric)]
         is_random = lead is not None and lead["pattern"] == RANDOM and lead["rate"] < GROSS_LOSS
-        is_held_up = lead is not None and lead["events"] > ENOUGH and trial.rival == NONE
         if twins and is_random and self._awaits_twins(trial):  # a twin with no traced flows gets few of a rack's
             twins, each = self._random.choices(twins, k=2 * CONTROL_TORS), 2.0 * WATCH_RATE
         elif len(twins) > CONTROL_TORS:
             twins, each = self._random.sample(twins, CONTROL_TORS), min(rate / CONTROL_TORS, 2 * WATCH_RATE)
         else:
-            twins, each = twins * bool(is_random and is_held_up), min(2 * rate, FULL_RATE / CONTROL_TORS)
+            twins, each = twins * _is_held_up(trial), min(2 * rate, FULL_RATE / CONTROL_TORS)
         return [self.aimed(twin, Aim(aim.way, aim.cell & ~PINNED), each, run) for twin in twins]
 
     def _may_die_as_they_turn(self, trial: Trial, peer: int) -> bool:
