@@ -71,7 +71,7 @@ class Edge:
         """Call it at every tick. Returns the messages as the core is to read them."""
         for _, message in received:
             if isinstance(message, Evidence) and len(message.losses):
-                self._watch.dispatcher.traced.add(message.losses, message.losses["nic"], now)
+                self._watch.dispatcher.traced.add(message.losses, message.losses, now)
         return received
 
     def news(self, now: float) -> list[tuple[Shared, range]]:
@@ -126,7 +126,7 @@ class CellEdge(Edge):
             match message:
                 case Evidence(losses) if len(losses):
                     message = Evidence(self._paths.fold(losses), *message[1:])
-                    self._watch.dispatcher.traced.add(message.losses, losses["nic"], now)
+                    self._watch.dispatcher.traced.add(message.losses, losses, now)
                 case MirrorHealth() if message.moved:
                     message = self._strays.folded(message)
                 case Shadowed(rows):

@@ -9,7 +9,7 @@ import numpy as np
 
 from hopsight.cluster.messages import SORTS, UNMARKED
 from hopsight.localizer.search.aim import Aim
-from hopsight.localizer.tuning import RECENT_S
+from hopsight.localizer.tuning import LEAST_EVENTS, RECENT_S, SILENT_S
 from hopsight.plan.site import Site
 from hopsight.topology.graph import DOWN, NONE, UP
 
@@ -27,19 +27,21 @@ class TracedFlows:
         self._site, self._count, self._random = site, 0, np.random.default_rng(0)
         self._legs = np.full((site.fabric.levels + 2, 2, FLOWS_KEPT), NONE, np.int32)  # with NONE beyond both ends
         self._flows, self._family = np.zeros((FLOWS_KEPT, 2), np.int64), np.zeros(FLOWS_KEPT, np.uint8)
+        self._tor, self._traced_at = np.zeros(FLOWS_KEPT, np.int32), np.full(FLOWS_KEPT, -np.inf)
         self._families = np.array([traffic.family for traffic in site.probing.classes.values()])
         self._chosen, self._chosen_at = dict[tuple[int, ...], Flows](), -np.inf
 
-    def add(self, losses: np.ndarray, nics: np.ndarray, now: float) -> None:
-        """`nics` has the fleet's number for each one's NIC. A flow whose repeat was lost too is left out."""
+    def add(self, losses: np.ndarray, in_fleet: np.ndarray, now: float) -> None:
+        """`in_fleet` are the same losses by the fleet's numbers. A flow whose repeat was lost too is left out."""
         if now > self._chosen_at + RECENT_S:
             self._chosen, self._chosen_at = {}, now
-        which = np.flatnonzero((losses["flags"] == UNMARKED) & (nics >= 0))
+        which = np.flatnonzero((losses["flags"] == UNMARKED) & ((nics := in_fleet["nic"]) >= 0))
         slots, self._count = (self._count + np.arange(len(which))) % FLOWS_KEPT, self._count + len(which)
         levels, hops = np.arange(len(self._legs) - 2)[:, None], losses["hops"][which].astype(int)
         for leg, hop in enumerate((levels, hops - 1 - levels)):
             self._legs[1:-1, leg, slots] = np.where(2 * levels < hops, losses["path"][which, hop], NONE)
         self._flows[slots, 0], self._flows[slots, 1] = nics[which], losses["key"][which]
+        self._tor[slots], self._traced_at[slots] = in_fleet["path"][which, losses["outward_hops"][which] - 1] + 1, now
         self._family[slots] = self._families[losses["traffic"][which]]
 
     def through(self, node: int, aim: Aim, but: int = NONE) -> Flows:
@@ -59,12 +61,20 @@ class TracedFlows:
             is_like &= (self._legs[..., slots] != but).all(axis=(0, 1))
         if port != NONE:
             is_like &= (neighbours == graph.peer[port]).any(axis=0)
+        is_like &= ~self._are_to_lossy_racks(slots)
         newest = np.flatnonzero(is_like)[np.argsort((self._count - 1 - slots[is_like]) % FLOWS_KEPT)]
         for peers, links in zip(neighbours, np.diff(graph.sides[2 * node :][:3]).tolist(), strict=True):
             if port == NONE or graph.peer[port] not in peers:
                 newest = newest[_repeats_before(peers[newest]) < 2 * np.ceil(MOST_FLOWS / links)]
         flows = dict(self._flows[slots[self._random.permutation(newest)[:MOST_FLOWS]]].tolist())
         return tuple(flows.items()) if len(flows) >= LEAST_FLOWS else ()
+
+    def _are_to_lossy_racks(self, slots: np.ndarray) -> np.ndarray:
+        """For each of those flows: whether its rack has lately lost far more than theirs usually have. Such racks give
+        most of the flows, and more probes there would take the few copies that their own trials need."""
+        lately = np.bincount(self._tor, self._traced_at > self._chosen_at - SILENT_S)
+        usual = np.median(lately[np.unique(self._tor[slots])]) if len(slots) else 0
+        return np.asarray(lately[self._tor[slots]] >= LEAST_EVENTS - 1 + 2 * usual)
 
 
 def _repeats_before(values: np.ndarray) -> np.ndarray:
