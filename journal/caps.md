@@ -47,6 +47,28 @@ while orders want the rest, and runs are shortened to fit a burst of a fifth of 
 `tests/prober/test_caps.py` runs whole probers under orders of 50,000 probes a second for each rack, through pauses,
 kills and restarts, with caps of 100 to 2,000. No second passes the cap. At 2,000 the median NIC gets over 85% of it, and at 100 over 60%.
 
+## A suspect rack with few NICs
+
+A rack of two NICs may get 4,000 probes a second. Its baseline kept half, and 0.1% loss was often paged late ([FLEET1](bugs/FLEET1.md)).
+Now its baseline falls to a fiftieth while over 8,000 marked probes a second are ordered for it. That is done only where the room beside the baseline is under 4,000 a second, so no rack of four NICs or more changes at the default cap. Under a cap of 600 it is not done either: a round then frees less than a run, and three quarters of the cap went unused.
+
+Follow-up takes the freed room at once, and is not charged for it: in each round a NIC's first probes stand in for those that the baseline leaves out in the same slices. Unused room is not saved.
+A second can hold all of a round's runs and little of its time. So the baseline must be low for a round before and after too, and the free probes of one round in each second are kept back.
+
+| option | 0.1% paged after over 10 s, in simulations | median |
+| --- | --- | --- |
+| as it was | 5 of 20 | 6.8 s |
+| the baseline cut to 1.05 times the promise's probes, always | 4 of 24 | |
+| the baseline's own probes marked meanwhile | 3 of 20 | 6.9 s |
+| the baseline gives way from 16,000 ordered, and two rounds are kept back | 6 of 100 | 5.1 s |
+| **from 8,000, and one round is kept back** | 0 of 60 | 4.9 s |
+
+The last two rows are of the drill's three events, and the others of the one fault. Marking the baseline needs no new accounting, and it doubled the counted losses. But its probes are single,
+and only a run shows that no queue was full: the page still waited for ten lost runs.
+
+**No setting makes it certain.** A page needs odds of e^10 against 0.02%. The rack now gets 3,600 marked probes a second. A model of Poisson losses then misses 10 s in 3.3% of faults, and in 1.6% even with the whole cap from the moment of suspicion.
+Counting the losses that made the rack a suspect would give about 1%, but a switch that loses 0.02% would then be paged twelve times as often, so that was not built.
+
 ## What it does not cover
 
 - Two probers that cannot hear each other, but both reach the analyzers and the fabric, each take every rack. Only a lease

@@ -3,6 +3,8 @@
 `nic_cap` is kept by counting. Each run of follow-up is charged to its NIC for a second after it has left, and a
 run that does not fit beside the most that the baseline can send is left out. Apart from that, each NIC's runs are
 spaced evenly at the rate that is left for it, which is what a host's own policer needs.
+
+A *lull* is a round in which a rack's baseline gives way. Follow-up that takes its place is not charged.
 """
 
 import math
@@ -18,6 +20,7 @@ from hopsight.plan.site import Site
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.tuning import (
     BASELINE_SHARE,
+    BASELINE_SLICES,
     FOLLOW_UP_SLICES,
     HANDOVER_S,
     HANDOVER_SHARE,
@@ -62,6 +65,8 @@ class NicCaps:
         self._sent: deque[tuple[float, np.ndarray]] = deque()
         self._lent: list[tuple[int, int]] = []
         self._withheld = np.zeros(len(site.rack_of), np.int32)
+        self._lulls: dict[int, np.ndarray] = {}  # by its first slice, each one's `BaselinePlanner.lull`
+        self._freed: np.ndarray | None = None  # for a NIC of each rack, the probes a second that the next round is lent
 
     def take_over(self, old: "NicCaps", change: Renumbering) -> None:
         """From the one for the last version of the topology."""
@@ -97,6 +102,22 @@ class NicCaps:
         """For each rack, whether it is ours, and another prober may still be sending to it."""
         return (self._owned_since <= now) & (now < self._owned_since + HANDOVER_S)
 
+    def note_lull(self, first_slice: int, nic_rates: np.ndarray) -> None:
+        """For a round of the baseline that has been committed. The rates are infinite where it does not give way."""
+        self._lulls = {first: it for first, it in self._lulls.items() if first >= first_slice - 3 * BASELINE_SLICES}
+        if np.isfinite(nic_rates).any():
+            self._lulls[first_slice] = nic_rates
+
+    def use_lulls(self, first_slice: int, slices: int) -> None:
+        """Before `open_round`, for follow-up in those slices. A second may take in all of a round's runs and little of
+        its time. So lulls must also cover a round on each side of it, and a little of what they free is kept back."""
+        start, stop = first_slice - slices, first_slice + 2 * slices
+        shares = {first: min(stop, first + BASELINE_SLICES) - max(start, first) for first in self._lulls}
+        lulls = {first: self._lulls[first] for first, covered in shares.items() if covered > 0}
+        if sum(map(shares.__getitem__, lulls)) == stop - start:
+            self._freed = (self.load.highest_rate - np.max([*lulls.values()], axis=0)).clip(0)
+            self._freed /= 1 + slices * SLICE_S
+
     def open_round(self, now: float, late_s: float) -> np.ndarray:
         """Only once the last round has left. `late_s` is the most that the sender has been behind in the last second,
         which its baseline makes up for. Returns the follow-up a second that a NIC of each rack has room for."""
@@ -112,6 +133,12 @@ class NicCaps:
             spare - LONGEST_DEBT_S * load.highest_rate
         )  # a pause may put it among the slices that are owed
         room["rate"] = np.minimum(share * (load.limit - load.rate), room["in_second"]).clip(0)
+        if self._freed is not None:
+            self._freed *= (share == 1) & (load.limit == load.cap)
+            self._freed[self._site.rack_of[self._withheld > 0]] = 0
+            # Runs that came faster than their charges lapse would bunch, and leave some rounds' free probes unused.
+            lasting = room["rate"] / (1 + 2 * FOLLOW_UP_S * self._site.batching)
+            room["rate"] = np.where(self._freed > 0, lasting + self._freed, room["rate"])
         room["ahead_s"] = (self._site.batching + np.where(load.limit < load.cap, 0, 2)) * FOLLOW_UP_S
         return room["rate"].copy()
 
@@ -147,12 +174,23 @@ class NicCaps:
         routed_runs = int(segments["runs"] @ (segments["kind"] != SWITCHES))
         pieces, charges = np.empty(len(segments) + routed_runs, SEGMENT), np.empty(routed_runs, CHARGE)
         kept = np.zeros(len(segments), np.int64)
+        room, free = self._room, None
+        if self._freed is not None:
+            room, free, self._freed = room.copy(), np.floor(self._freed * FOLLOW_UP_S * self._site.batching), None
+            room["in_second"] += free
         filled, charged = _admit(
-            segments, self._site.graph.rack_start, self._site.rack_of, self._room, self._accounts, now, pieces,
-            charges, kept,
-        )  # fmt: skip
-        self._sending = charges[:charged]
+            segments, self._site.graph.rack_start, self._site.rack_of, room, self._accounts, now, pieces, charges, kept
+        )
+        self._sending = charges[:charged] if free is None else self._less(charges[:charged], free)
         return pieces[:filled].view(np.uint8).copy().view(SEGMENT), kept
+
+    def _less(self, charges: np.ndarray, free: np.ndarray) -> np.ndarray:
+        """One charge for each NIC, without its rack's `free` probes, which are refunded at once."""
+        nics, places = np.unique(charges["nic"], return_inverse=True)
+        left, probes = np.zeros(len(nics), CHARGE), np.bincount(places, charges["probes"]).astype(np.int32)
+        left["nic"], left["probes"] = nics, (probes - free[self._site.rack_of[nics]]).clip(0)
+        self._accounts["in_second"][nics] -= probes - left["probes"]
+        return left
 
 
 def _renumbered(charges: np.ndarray, change: Renumbering) -> np.ndarray:
