@@ -29,7 +29,7 @@ from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.losses import ROW
 from hopsight.localizer.evidence.merging import Merger
 from hopsight.localizer.inference import controls, echoes, neighbours, uncopied
-from hopsight.localizer.inference.fit import probed_by
+from hopsight.localizer.inference.fit import probed_by, size_of
 from hopsight.localizer.inference.shadows import sightings, vouched
 from hopsight.localizer.inference.shadows.causes import CAUSE
 from hopsight.localizer.search import doubt
@@ -184,9 +184,10 @@ def warm_up_localizer() -> None:
     watch.screen.likeliest(TOR)
     watch.screen.forget_loud(TOR)
     watch.advance(1.0)
-    probed_by(watch.evidence.places, np.zeros(1, FAULT)[0])
+    probed_by(watch.evidence.places, fault := np.zeros(1, FAULT)[0])
+    size_of.py_func(losses[0], fault["pattern"])
     warm_up_controls(watch.evidence)
-    watch.evidence.passages.of(TOR, 0.0)
+    watch.surveyor.traffic.add(nics, nics, 0.0)
     watch.evidence.flows.is_black_hole(watch.evidence.known.faults[TOR], False, 1.0)
     watch.dispatcher.orders([], 1.0)
     warm_up_sightings(watch)

@@ -60,6 +60,7 @@ NEWEST = np.arange(2)  # the ages of the periods in which a loss may not have ha
 MOST_REVISED = 4000 * REVISED  # rows; a switch that dies loses most of these in the second before it is known
 # The ways that each test adds up. A ToR's are those of its own hosts' traffic, and large packets towards the probers.
 TESTS, TOR_TESTS = ((BOUNCE, DOWN), (BOUNCE, UP), (ACROSS, NONE)), (DOWN, UP, BOUNCE)
+OF_FAULTS = "faults", "others", "beside"  # the arrays that `Known.set` changes
 
 
 class LossBounds:
@@ -77,7 +78,8 @@ class LossBounds:
         self._is_idle = idle_ways(site.fabric, site.probing)
         self._rows: dict[int, list[np.ndarray]] = {}  # the latest, which a fault that is proved later may explain
         self._kept, self.unheard = 0, UnheardLosses(site)
-        self._lapsed, self._lasting = set[int](), evidence.known  # see `_allow_for_lapsed`; the other known faults
+        self._lapsed = set[int]()  # see `_allow_for_lapsed`; `_lasting` has the other known faults
+        self._lasting = replace(evidence.known, **{it: getattr(evidence.known, it).copy() for it in OF_FAULTS})
         # For each period in which a policer of IP-in-IP was first met: the gains that it may have caused further up.
         self._policed: dict[int, np.ndarray] = {}
 
@@ -161,10 +163,10 @@ class LossBounds:
         """Given when each trial last lost a probe. A loud fault that has ended is soon forgotten anyway."""
         known, before = self._evidence.known, self._lapsed
         self._lapsed = {n for n, at in lost_at.items() if now - at > LAPSE_S and 0 < known.faults["rate"][n] < LOUD}
-        if self._lapsed:
-            self._lasting = replace(known, **{it: getattr(known, it).copy() for it in ("faults", "others", "beside")})
-            for node in self._lapsed:
-                self._lasting.set(node, None)
+        for it in OF_FAULTS if self._lapsed else ():  # as bytes, which NumPy copies many times faster than records
+            getattr(self._lasting, it).view(np.uint8)[:] = getattr(known, it).view(np.uint8)
+        for node in self._lapsed:
+            self._lasting.set(node, None)
         if self._lapsed != before:
             self.revise()
 

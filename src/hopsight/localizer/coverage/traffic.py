@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from hopsight.base.jit import hot
 from hopsight.base.records import PORT_MEMORY_S
 from hopsight.base.sightings import STOPPED, UNCOPIED, WENT_DOWN, WENT_UP, LinkRows, Rows, age_codes
 from hopsight.localizer.evidence.evidence import Evidence
@@ -28,10 +29,7 @@ class Traffic:
         self._port_rows = Rows(fabric.nic_address, fabric.nic_switch.searchsorted(switches))
 
     def add(self, carried: np.ndarray, uncopied: np.ndarray, sent_at: float) -> None:
-        carried, uncopied = (ports[(ports >= 0) & (ports < len(self.routed_at))] for ports in (carried, uncopied))
-        self.routed_at[carried] = np.maximum(self.routed_at[carried], sent_at)
-        np.add.at(self._runs[0], carried, np.float32(1))
-        np.add.at(self._runs[1], uncopied, np.float32(1))
+        _add(carried, uncopied, float(sent_at), self.routed_at, self._runs)
 
     def fade(self) -> None:
         """Once in each RECENT_S."""
@@ -85,3 +83,13 @@ class Traffic:
                 for start, via in zip(ports, ports[1:] + ports[:1], strict=True):
                     rows.append(segment(SWITCHES, graph.peer[start], DETOUR_RATE, visits=DETOUR_VISITS, via=via))
         return np.array(rows, SEGMENT)
+
+
+@hot
+def _add(carried, uncopied, sent_at, routed_at, runs):
+    for port in carried:
+        if 0 <= port < len(routed_at):
+            routed_at[port], runs[0, port] = max(routed_at[port], sent_at), runs[0, port] + 1
+    for port in uncopied:
+        if 0 <= port < len(routed_at):
+            runs[1, port] += 1

@@ -311,6 +311,8 @@ def _extend_spells(spells, starts, probed_s, unheard, silent, since, now, second
     is_unheard, is_silent = _are_listed(starts[0], starts[-1], unheard), _are_listed(starts[0], starts[-1], silent)
     for rack in range(len(probed_s)):
         for nic in range(starts[rack], starts[rack + 1]):
+            if not (is_unheard[nic - starts[0]] or is_silent[nic - starts[0]]) and spells.listed_at[nic] == np.inf:
+                continue  # it has had no spell
             unheard_s = spells.unheard_s[nic] + probed_s[rack] if is_unheard[nic - starts[0]] else 0.0
             spells.unheard_s[nic] = unheard_s
             spells.unheard_at[nic] = min(spells.unheard_at[nic], since) if unheard_s > 0 else np.inf

@@ -44,6 +44,7 @@ PASSAGE = np.dtype(
 class Passages:
     def __init__(self, known: Known) -> None:
         self._known, self._log = known, LossLog(ROWS_KEPT, PASSAGE)
+        self._nodes = LossLog(ROWS_KEPT, PASSAGE["node"])  # that column by itself, which is far quicker to search
         # By node and size, the share of the latest copies that came. A mirror that has not been measured is taken to
         # work. `Mirrors.shares` would not do: after a gap it reads dark until as many copies have come as were missed.
         self._copied = (known.missing[..., ANY_COPY] < 1).astype(float)
@@ -52,11 +53,14 @@ class Passages:
     def add(self, crossings: np.ndarray, tallies: np.ndarray, sent_by: float, now: float) -> None:
         _note_copies(tallies, self._copied, self._weights)
         known = self._known
-        self._log.add(_of_tried(known.places, known.links, known.faults, self._copied, crossings, sent_by, now))
+        self._log.add(rows := _of_tried(known.places, known.links, known.faults, self._copied, crossings, sent_by, now))
+        self._nodes.add(rows["node"].copy())
 
     def of(self, node: int, since: float) -> np.ndarray:
         """Those of that switch that were sent since then."""
-        return np.asarray(_of_node(self._log.since(0), node, since))
+        rows = self._log.after(since)
+        rows = rows.take(np.flatnonzero(self._nodes.since(self._log.end - len(rows)) == int(node)))
+        return rows.compress(rows["sent_by"] >= since)
 
     @property
     def whole_since(self) -> float:
@@ -120,16 +124,3 @@ def _of_tried(places, links, faults, copied, crossings, sent_by, now):
             row["far_rate"] = faults[graph.peer[port]]["rate"]
             row["link"] = links[graph.far_port[port] if stage == ENTERING else port]["state"] * (cell & PINNED != 0)
     return found[:filled]
-
-
-@kernel
-def _of_node(rows, node, since):
-    first = len(rows)
-    while first and rows[first - 1]["at"] >= since:
-        first -= 1
-    return rows[
-        np.array(
-            [at for at in range(first, len(rows)) if rows[at]["node"] == node and rows[at]["sent_by"] >= since],
-            np.int64,
-        )
-    ]

@@ -82,7 +82,7 @@ class Experiments(dict[int, Experiment]):
         peers = self._graph.peer[ports_of(self._graph, trial.node)]
         can_loop = self._evidence.can_loop[[trial.node, *peers[peers < len(self._evidence.site.fabric)]]].all()
         is_placed = (fault["pattern"], fault["mode"]) == (RANDOM, SHOWN) or can_loop
-        repeat = findings.rate_since(run.rated_at) if is_placed else None
+        repeat = findings.rate_since(run.rated_at) if is_placed and now > run.rated_at + SILENT_S / 2 else None
         if repeat and _has_fallen(
             said, repeat, least_change(repeat.loss) if is_new and is_rough(said) else WIDE_MARGIN
         ):

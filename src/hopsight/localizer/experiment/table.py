@@ -19,6 +19,7 @@ from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
 from hopsight.localizer.tuning import ACTIVE_S, GROSS_LOSS, LEAST_EVENTS, LOUD, QUIET_S, WIDE_MARGIN
+from hopsight.plan.rounds import join
 from hopsight.topology.graph import NONE, UP, UPPER, WAYS, Graph, ports_of, side_of
 from hopsight.topology.side_links import all_ports_of
 
@@ -213,7 +214,7 @@ def _lost_at_switch(evidence: Evidence, fault: np.void, since: float, rate: floa
     Those that a full queue, a policer or a fault far louder than that `rate` accounts for are left out."""
     whole, node, mode = np.array([fault])[0], int(fault["node"]), int(fault["mode"])
     whole["place"], whole["slot"], whole["traffic"], whole["sort"] = evidence.places.first[node] + ALL, BY_ALL, ANY, 0
-    rows = np.concatenate([_possible(evidence, whole, log, since) for log in (evidence.log, evidence.unweighed)])
+    rows = join([_possible(evidence, whole, log, since) for log in (evidence.log, evidence.unweighed)])
     losses, is_here = rows["loss"], (rows["path"]["node"] == node) & (rows["path"]["weights"][..., mode] > 0.5)
     numbers = is_here.argmax(axis=1)
     is_kept = (numbers == rows["seen_at"] + (mode == EATEN)) | (losses["flags"] & CORRUPTED > 0)

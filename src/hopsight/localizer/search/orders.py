@@ -290,10 +290,10 @@ class Dispatcher:
         are_roomy = np.isinf(known).all() or np.median(known[np.isfinite(known)]) > BOOST_RATE / 2
         for loss, is_marked in self._screen.leads:
             probes = int((BOOST_DROPS if site.rates.is_busy and not is_marked else LEAST_EVENTS) / site.promise.loss)
-            path = loss["path"][: loss["hops"]]
-            limits = self._evidence.policers.limits[:, path]
-            has_room = (are_roomy or np.isinf(limits[COPIES]).all()) and not np.isin(path, self.needing_copies).any()
-            if np.isinf(limits[LOOPBACKS]).all() and (has_room or not is_marked):
+            limits = self._evidence.policers.limits[:, path := loss["path"][: loss["hops"]]]
+            lacks_room = is_marked and not (are_roomy or np.isinf(limits[COPIES]).all())
+            lacks_room = lacks_room or bool(is_marked and np.isin(path, self.needing_copies).any())
+            if np.isinf(limits[LOOPBACKS]).all() and not lacks_room:
                 lowest, shape = int(level[path].max()), {name: loss[name] for name in ("traffic", "large", "key")}
                 shape |= {"marked": is_marked, "run": 1 + is_marked, "visits": (len(path) + 1) // 2 - lowest}
                 shape["routed_home"] = loss["nic"] == ROUTED_HOME

@@ -48,7 +48,8 @@ class TopUps:
 
     def others(self, watched: list[tuple[int, int, int]]) -> list[tuple[int, int, int]]:
         """Of the tests that want marked probes, by node, way and class: those for which top-ups cannot stand in."""
-        return [each for each in watched if not self._is_covered[each[0]]]
+        is_covered = self._is_covered.tolist()
+        return [each for each in watched if not is_covered[each[0]]]
 
     def _choose(self, now: float) -> np.ndarray:
         """Each gets in one period what it will lack in a second. The tests nearest to the bar come first, and one that
