@@ -113,6 +113,11 @@ def test_damage_that_was_counted_as_loss_pages_only_if_there_is_more_of_it(rate:
     assert alert_of({0: WHOLE, 1: ACK, 2: part(rate, kind="corruption")}, was_lost=True).last.grew == grew
 
 
+def test_nor_does_it_on_a_bundle_where_more_probes_have_come_to_take_the_bad_member():
+    first, then = part(0.025, "leaf", bundle=[*"abcd"]), part(0.08, "leaf", bundle=[*"abcd"], kind="corruption")
+    assert alert_of({0: first, 1: ACK, 5: then}, was_lost=True).last.grew is None
+
+
 def test_a_black_hole_that_takes_the_place_of_random_loss_pages():
     assert alert_of({0: WHOLE, 60: part(0.002, kind="blackhole")}, was_random=True).last.grew == "kind"
 

@@ -16,6 +16,13 @@ def told(bench, switch: str) -> Loss:
     return Events(bench.evidence).of(bench.verdict(switch), Aim(DOWN, 0), bench.now).loss
 
 
+def read(bench, switch: str, proved: float) -> Loss:
+    """From the table of a fault of the whole switch."""
+    part = Part(kind="loss", loss=Loss.measured(9, 9 / proved))
+    fault, _ = Events(bench.evidence).read_signature(bench.number[switch], part)
+    return Findings(bench.evidence, fault, bench.now).rate.loss
+
+
 def with_short_runs(bench) -> Loss:
     bench.drop(SPINE, 0.02, behind="border-*")
     for _ in bench.rounds(1):
@@ -161,5 +168,22 @@ def test_a_few_losses_close_together_are_no_rise_of_a_rate_that_rests_on_many(be
             bench.drop(SPINE, 1, behind="border-*")
             for _ in range(lost):
                 bench.send(route, 1, run=1)
-    fault, _ = Events(bench.evidence).read_signature(bench.number[SPINE], Part(kind="loss", loss=Loss.measured(9, 9e3)))
-    assert Findings(bench.evidence, fault, bench.now).rate.loss.estimate < 0.002
+    assert read(bench, SPINE, 0.001).estimate < 0.002
+
+
+def test_what_an_unproved_neighbour_eats_does_not_raise_a_switchs_rate(bench):
+    bench.drop(LEAF, 0.001, ahead="tor-*")
+    bench.drop("tor-3-1", 0.02, behind=LEAF, eats_copy=True)
+    bench.probe(bench.loopbacks(LEAF))
+    assert read(bench, LEAF, 0.001).estimate < 0.002
+
+
+def test_a_few_losses_that_are_all_of_small_probes_do_not_give_the_rate_of_those_alone(bench):
+    route = bench.loopbacks(SPINE)[:1]
+    for _ in bench.rounds(0.5):
+        bench.drops.clear()
+        bench.send(route, 8)
+        bench.send(route, 60, large=True)
+        bench.drop(SPINE, 1, behind="border-*")
+        bench.send(route, 1, run=1)
+    assert read(bench, SPINE, 0.001).estimate < 0.001

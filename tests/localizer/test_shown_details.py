@@ -210,3 +210,13 @@ def test_small_probes_that_came_only_as_a_fault_ended_were_not_spared(bench) -> 
         bench.send(routes, 20)
     size = Findings(bench.evidence, whole_switch(bench, LEAF, 0.05), bench.now).of["size"]
     assert not size.shown
+
+
+def test_loss_on_the_way_up_that_lacks_the_copies_since_the_way_down_does_not_belie_its_direction(bench) -> None:
+    bench.drop(LEAF, 0.05, ahead="spine-*", eats_copy=True)
+    bench.probe(bench.loopbacks(LEAF), 2, rate=4000)
+    bench.missing |= {LEAF: 1, "tor-1-*": 1}
+    bench.probe(bench.loopbacks(LEAF), 1, rate=4000)
+    fault = whole_switch(bench, LEAF, 0.05)
+    fault["mode"] = EATEN
+    assert not Findings(bench.evidence, fault, bench.now).belies(Part(kind="loss", direction="up"))

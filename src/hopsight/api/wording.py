@@ -122,7 +122,7 @@ def describe_congestion(event: Part) -> str | None:
     if event.kind != "loss":
         return None
     if event.congestion_ruled_out:
-        return "ruled out: the probes that got through met no queue"
+        return "ruled out, but for a queue that is always full and too short to delay the probes that got through"
     return "could not be ruled out"
 
 

@@ -154,7 +154,7 @@ class Part(BaseModel):
     servers_affected: int | None = None  # those whose traffic can cross the named part
     traffic_class: str | None = None  # if the loss is in one class alone
     large_packets: bool = False  # the loss falls mainly on large packets
-    congestion_ruled_out: bool = False  # the probes that got through beside the lost ones met no queue
+    congestion_ruled_out: bool = False  # the probes that got through beside the lost ones were not delayed
     direction: Literal["down", "up", "across", "any"] = "any"
     loss: Loss | None = None
     arms: list[Arm] = []  # the table from which its rate and details were read

@@ -16,6 +16,7 @@ from hopsight.topology.graph import NONE, UPPER, ports_of
 NAMED = 3  # chosen: switches that a sentence names
 MIRROR_AND_HOSTS = "its mirror and its hosts stopped together"
 FULL_QUEUE = "a queue that drops whole runs of packets while it is full"
+NO_DELAY = "; only one that is always full, and too short to delay packets, would look the same"
 WRED = "a busy queue with WRED that drops the hosts' resets, which are not ECN-capable"
 
 

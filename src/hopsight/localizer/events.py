@@ -364,7 +364,7 @@ class Events:
             self._evidence.is_missed[node] and node >= fabric.first_tor and node not in self._evidence.starved.tors
         )
         unless = {causes.FULL_QUEUE: "drops everything in a run while it is full", causes.WRED: "has WRED"}
-        unless_full = f", unless one {unless[queue]}" if queue else ""
+        unless_full = f", unless one {unless[queue]}" if queue else causes.NO_DELAY * bool(fault["mode"] == SHOWN)
         lines = [
             f"Busy or silent hosts: {by_hosts}",
             f"Other switches and the probers: a fault there fits {worse}{but}",

@@ -39,6 +39,7 @@ class Pages:
         self._renamed = renamed
         self._said: dict[str, AlertEvent] = {}
         self._paged_at: dict[str, float] = {}
+        self.lapsed_at: dict[str, float] = {}  # when each one's fault had last been gone for long
         self._former: dict[str, list[tuple[Part, float]]] = {}  # each with the time at which it was last said
 
     def note(self, latest: AlertEvent, now: float) -> None:
@@ -60,7 +61,7 @@ class Pages:
         self._paged_at[switch] = -math.inf
 
     def forget(self, switch: str) -> None:
-        for table in (self._said, self._paged_at, self._former):
+        for table in (self._said, self._paged_at, self.lapsed_at, self._former):
             table.pop(switch, None)
 
     def paged_at(self, switch: str) -> float:
@@ -91,11 +92,14 @@ class Pages:
         known = [_read_again(part, paged_for) for part in known]
         is_new = now - self.paged_at(event.switch) < SETTLING_S
         is_second = said is not None and len(event.all_parts) > len(said.all_parts)
+        # The switch was listed as a cause of the losses of that time, and not of any that begin long after their end.
+        may_widen = now - self.lapsed_at.get(event.switch, -math.inf) > SETTLING_S
         parts, found = [], list[Growth | None]()
         for part in event.all_parts:
             wider = [old for old in known if old.width > part.width and (old.kind == "down" or not is_second)]
             place = self._renamed(event.switch, part).place
-            rivals = wider + [old for old in known if old.place == place or (part.width and old.may_be_whole_switch)]
+            rivals = wider + [old for old in known if old.place == place]
+            rivals += [old for old in known if may_widen and part.width and old.may_be_whole_switch]
             growths = [_growth(old, part, is_new, is_belied, aliases) for old in rivals]
             found.append(max(growths, key=GRAVEST_FIRST.index, default="scope"))
             covering = [old for old, growth in zip(rivals, growths, strict=True) if not growth]
@@ -158,7 +162,8 @@ def _is_renamed(old: Part, new: Part, is_new: bool, aliases: list[str]) -> bool:
     may_have_taken_all = old.loss and old.share_lost > 1 / 2 and old.loss.high >= NEARLY_ALL
     if new.kind == "blackhole" and (is_new or old.share_lost >= NEARLY_ALL or may_have_taken_all):
         return True
-    is_as_much = old.kind == "loss" and new.share_lost < 2 * old.share_lost
+    factor = 2 * max(len(old.bundle), 1)  # a bundle's rate follows the share of the probes that took its bad member
+    is_as_much = old.kind == "loss" and new.share_lost < factor * old.share_lost
     return is_as_much and new.kind in aliases
 
 

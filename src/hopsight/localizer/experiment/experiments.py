@@ -97,15 +97,11 @@ class Experiments(dict[int, Experiment]):
         return _with_rate(fields, rate, said)
 
     def fields(self, node: int, findings: Findings, said: Part, page: int) -> dict[str, Any]:
-        """Those of that part by a new proof's table. The probes behind a rate that was taken back give no other.
-        A rise must show on the links to sound neighbours, since a faulty one's losses raise the proof's rate too."""
+        """Those of that part by a new proof's table. The probes behind a rate that was taken back give no other."""
         run, fields = self.get(node), findings.fields(said)
-        since = run.fell_at if run and run.subject == (page, said.place) else -math.inf
-        rate = findings.rate_since(since) if since > -math.inf else findings.rate
-        if rate and rate.loss.estimate > RATE_CHANGE * said.share_lost > 0:
-            own = findings.rate_since(since, said.share_lost)
-            rate = own if own and own.loss.estimate < rate.loss.estimate else rate
-        return fields if rate is findings.rate and since == -math.inf else _with_rate(fields, rate, said)
+        if not run or run.subject != (page, said.place) or run.fell_at == -math.inf:
+            return fields
+        return _with_rate(fields, findings.rate_since(run.fell_at), said)
 
     def _arms(self, trial: Trial, fault: np.void, findings: Findings, said: Part) -> list[tuple[Aim, float]]:
         """Probes like the lost ones, and for each open comparison some that differ in that respect alone. None goes by

@@ -6,7 +6,6 @@ It is a likelihood ratio, so it may be looked at as often as one likes.
 
 import math
 from collections.abc import Sequence
-from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -80,15 +79,14 @@ class Finding(NamedTuple):
 class Findings:
     def __init__(self, evidence: Evidence, fault: np.void, now: float, least_rate: float = 0.0) -> None:
         """Its lost runs are read at `least_rate`, if that is above the fault's own."""
-        self._read = partial(table_of, evidence, fault, now, least_rate)
         self._graph, self._classes, self._fault = evidence.site.graph, [*evidence.site.probing.classes], fault
         self._flows, self._first_place = evidence.flows, int(evidence.places.first[fault["node"]])
-        self._whole, self._may_lack_losses = self._read(), _may_lack_losses(evidence, fault)
+        self._whole = table_of(evidence, fault, now, least_rate)
+        self._may_lack_losses = _may_lack_losses(evidence, fault)
         self.has_other_ports = self._whole.has_other_ports
         self.rate = self.rate_since(-math.inf)
         if self.rate and self.rate.loss.estimate > max(2 * fault["rate"], least_rate, LOUD):
-            self._read = partial(table_of, evidence, fault, now, self.rate.loss.estimate)  # chance takes more of a run
-            self._whole = self._read()
+            self._whole = table_of(evidence, fault, now, self.rate.loss.estimate)  # chance then takes more of one run
             self.rate = self.rate_since(-math.inf)
         # What was lost before the fault's first loss was another's, even if nothing shows that its rate then changed.
         began_at = max(self.rate.since, self.rate.lost_at.min() - 2 * RECENT_S) if self.rate else -math.inf
@@ -112,10 +110,8 @@ class Findings:
         is_far_less = _loses_far_less(beside, here, WIDE_MARGIN**2)
         return _loses(beside[EVENTS].sum(), beside[PROBES].sum(), 2 * CLEAR_ODDS) and not is_far_less
 
-    def rate_since(self, moment: float, told_rate: float = 1.0) -> Rate | None:
-        """Without the links to neighbours that are known to lose far more than `told_rate`."""
-        table = self._read(told_rate) if told_rate < self._fault["rate"] else self._whole
-        rate = rate_of(table.since(moment), self._first_place, self._classes)
+    def rate_since(self, moment: float) -> Rate | None:
+        rate = rate_of(self._whole.since(moment), self._first_place, self._classes)
         if rate and self._may_lack_losses:
             rate.loss.high = 1.0
         return rate
@@ -158,7 +154,7 @@ class Findings:
             return _loses(other[ONE_WAY].sum(), other[PROBES].sum(), RIVAL_ODDS) and not is_echo
         else:
             axis, spared = WAY, {"down": [UP], "up": [DOWN], "across": [DOWN, UP]}[said.direction]
-        losses = self._table.losses
+        losses = self._table.losses[~self._table.losses["may_be_later"]] if axis == WAY else self._table.losses
         losses = losses[(losses["cell"][:, PLACE] == HERE) & np.isin(losses["cell"][:, axis], spared)]
         arm = here.take(spared, axis)[PROBES]
         # A loss whose link no copy shows may be a dead switch's, further on. A fault here would take loopbacks too.

@@ -173,6 +173,8 @@ def _without_milder(
         if fault["port"] == NONE and axis + PLACE + 1 not in (CLASS, SIZE):
             is_milder &= 2 * own < fault["rate"] * of
         # Among so many kinds, one with few probes has a few losses now and then by chance.
-        if own[~is_milder].sum() >= min(2 * LEAST_EVENTS, LARGE_SHARE * own.sum()):
+        # And a fault that spares large probes is rarer still than such luck.
+        may_be_few = axis + PLACE + 1 != SIZE or not is_milder.ravel()[1]
+        if own[~is_milder].sum() >= min(2 * LEAST_EVENTS, LARGE_SHARE * own.sum() if may_be_few else np.inf):
             is_taken = is_taken & ~is_milder
     return is_taken

@@ -12,7 +12,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.flows import MOMENT_S
 from hopsight.localizer.evidence.known import ANY, changed
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, take
+from hopsight.localizer.evidence.losses import EATEN, HOST, LossLog, hops_at, take
 from hopsight.localizer.evidence.places import ALL, BY_ALL, BY_CHIP, BY_PORT, BY_WHOLE_CHIP, ENTERING, LEAVING, side_at
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.neighbours import could_lose
@@ -24,6 +24,7 @@ from hopsight.topology.graph import NONE, UP, UPPER, WAYS, Graph, ports_of, side
 from hopsight.topology.side_links import all_ports_of
 
 SPAN_S = 2 * ACTIVE_S  # given: the time that a page has to become precise. A quiet fault's count may be longer
+FAR_WORSE = 2.5  # derived: a link that loses less, against the others, cannot raise the rate enough for an update
 MOMENTS = 80  # derived: into which a table's span is divided; MOMENT_S each
 # Where a probe crossed the switch: at the fault's link or chip, or anywhere if it has neither; the same, but the other
 # way; at another link of that link's chip; or at any other port of that side.
@@ -33,6 +34,7 @@ HERE, BACK, SAME_CHIP, ELSEWHERE, LEFT_OUT = range(5)
 PROBES, RUNS, LOST, EVENTS, ONE_WAY, UNSURE = range(COUNTS := 6)
 MOMENT, PLACE, WAY, CLASS, LOOPED, SIZE = range(6)  # the axes of each count
 # `neighbour` is the port at whose far end the same copies could have been left. `is_cut`: as a policer cuts a run.
+# `may_be_later`: so many copies were going missing that it may have got as far as its next visit to the switch.
 ENTRY = np.dtype(
     [
         ("cell", "i8", 6),
@@ -42,6 +44,7 @@ ENTRY = np.dtype(
         ("burst", "i8"),
         ("neighbour", "i8"),
         ("is_cut", "?"),
+        ("may_be_later", "?"),
     ]
 )
 
@@ -67,9 +70,8 @@ class Table(NamedTuple):
         return self._replace(counts=self.counts[:, :end], losses=losses, times=self.times[:end])
 
 
-def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float = 0.0, told_rate: float = 1.0) -> Table:
-    """Lost runs are read at the highest rate that the fault has lately had, and at least at `least_rate`. Neighbours'
-    faults are compared with `told_rate` if that is below its own, which their losses may have raised."""
+def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float = 0.0) -> Table:
+    """Lost runs are read at the highest rate that the fault has lately had, and at least at `least_rate`."""
     node, passages = int(fault["node"]), evidence.passages
     since = min(now - SPAN_S, max(evidence.history.counted_since[node], now - QUIET_S))
     since = max(since, passages.whole_since, evidence.log.since(0)["at"][0] if evidence.log.first else since)
@@ -79,8 +81,14 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
     since = crossed["sent_by"].min(initial=now)
     moments = int((now - since) / moment_s) + 1
     counts = np.zeros((COUNTS, moments, LEFT_OUT + 1, WAYS, evidence.site.classes, 2, 2))
-    at_least = changed(fault, rate=min(fault["rate"], told_rate))
-    stage, place_of, own_ports, has_other_ports = _places_of_ports(evidence, at_least, crossed)
+    # What the switch's own fault explained stays its own, however low a later proof reads.
+    own_rate = crossed["known_rate"].max(initial=evidence.known.faults["rate"][node])
+    loudest = max(fault["rate"], least_rate, own_rate * (not _other_faults(evidence, fault)))
+    rows, numbers = _lost_at_switch(evidence, fault, since, loudest)
+    rows, numbers = take(rows, rows["at"] >= tried_since), numbers[rows["at"] >= tried_since]
+    hops, losses = hops_at(rows, numbers), rows["loss"]
+    worse = _far_worse_link(evidence.site.graph, fault, crossed, hops, losses)
+    stage, place_of, own_ports, has_other_ports = _places_of_ports(evidence, fault, crossed, worse)
 
     def cells(sent_by: np.ndarray, ports: np.ndarray, at_stage: np.ndarray | int, hops: np.ndarray) -> tuple:
         is_looped, moment = hops["cell"] & PINNED > 0, ((sent_by - since) / moment_s).astype(int).clip(0, moments - 1)
@@ -88,10 +96,7 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
         return moment, place, hops["way"], hops["cell"] // SORTS, is_looped * 1, hops["cell"] & LARGE
 
     at = cells(crossed["sent_by"], crossed["port"], np.where(crossed["port"] == NONE, stage, crossed["stage"]), crossed)
-    # What the switch's own fault explained stays its own, however low a later proof reads. A loopback's loss is not
-    # logged while its link seems shut, and is put on that link while it is blocked.
-    own_rate = crossed["known_rate"].max(initial=evidence.known.faults["rate"][node])
-    loudest = max(fault["rate"], least_rate, own_rate * (not _other_faults(evidence, fault)))
+    # A loopback's loss is not logged while its link seems shut, and is put on that link while it is blocked.
     is_told = np.where(WIDE_MARGIN * loudest < 1, crossed["link"] < State.blocked, crossed["link"] != State.shut)
     seen = {name: crossed[name] * crossed["in_view"][:, fault["mode"]] * is_told for name in ("probes", "runs")}
     for count, name in ((PROBES, "probes"), (RUNS, "runs")):
@@ -104,9 +109,6 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
         for count, name in ((PROBES, "probes"), (RUNS, "runs")):
             _add(counts[count], (at[MOMENT], 0 * at[PLACE] + HERE, *at[WAY:]), share * seen[name])
 
-    rows, numbers = _lost_at_switch(evidence, fault, since, loudest)
-    rows, numbers = take(rows, rows["at"] >= tried_since), numbers[rows["at"] >= tried_since]
-    hops, losses = rows["path"][np.arange(len(rows)), numbers], rows["loss"]
     is_sure = (hops["weights"][:, HOST] < 0.5) & (losses["flags"] & SLOW_HOST == 0)
     is_sure |= WIDE_MARGIN * hops["weights"][:, HOST] < fault["rate"]  # then even hosts that drop all give fewer
     if fault["slot"] < BY_CHIP:  # a loss whose link no copy shows may have been on one that is left out
@@ -132,6 +134,8 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
     entries["burst"] = rows["sent_by"] // MOMENT_S if fault["pattern"] in (OUTAGE, QUEUE) else np.arange(len(rows))
     is_cut = fits_a_policer(losses) & (losses["flags"] & TAIL > 0) & (fault["pattern"] == OUTAGE)
     entries["is_cut"] = is_cut | may_be_policers(evidence, rows)
+    is_later = np.isin(rows["path"]["node"], (node, NONE)) & (np.arange(rows["path"].shape[1]) > numbers[:, None])
+    entries["may_be_later"] = (is_later * rows["path"]["weights"][..., fault["mode"]] > 0.5).any(axis=1)
     entries = entries[is_sure & (at[PLACE] != LEFT_OUT)]
     return Table(fault, counts[:, :, :LEFT_OUT], entries, since + moment_s * np.arange(moments), has_other_ports)
 
@@ -170,12 +174,33 @@ def _other_faults(evidence: Evidence, fault: np.void) -> list[np.void]:
     return [it for it in is_narrow if it["place"] != fault["place"] and not NONE != it["port"] == fault["port"]]
 
 
+def _far_worse_link(graph: Graph, fault: np.void, crossed: np.ndarray, hops: np.ndarray, losses: np.ndarray) -> int:
+    """For random loss of a whole switch: the port to another switch at which the same kinds of probe fare far worse
+    than at the rest, or NONE. That neighbour has a fault too, though it may be unproved, or proved only in part."""
+    stage, kinds = shared_stage(fault), WAYS * (1 + int(max(it["cell"].max(initial=0) for it in (crossed, hops))))
+    crossed, lost_at = take(crossed, crossed["stage"] == stage), hops["ports"][:, stage]
+    port = int(np.bincount(lost_at + 1, losses["probes"], 2)[1:].argmax())
+    if fault["slot"] >= BY_CHIP or fault["pattern"] != RANDOM or graph.far_port[port] == NONE:
+        return NONE
+
+    def by_kind(rows: np.ndarray, ports: np.ndarray, counts: np.ndarray) -> list[np.ndarray]:
+        kind = WAYS * rows["cell"].astype(int) + rows["way"]
+        return [np.bincount(kind, counts * at, kinds) for at in (ports == port, (ports != port) & (ports != NONE))]
+
+    lost, rest_lost = by_kind(hops, lost_at, losses["probes"])
+    probed, rest_probed = by_kind(crossed, crossed["port"], crossed["probes"])
+    is_shared = rest_probed > 0
+    expected = probed @ (is_shared * rest_lost / rest_probed.clip(1)) + LEAST_EVENTS
+    return port if rest_lost.sum() >= 2 * LEAST_EVENTS and lost @ is_shared > FAR_WORSE * expected else NONE
+
+
 def _places_of_ports(
-    evidence: Evidence, fault: np.void, crossed: np.ndarray
+    evidence: Evidence, fault: np.void, crossed: np.ndarray, worse: int
 ) -> tuple[int, np.ndarray, np.ndarray, bool]:
     """The stage by which the table is divided; the place of each port by stage and whether pinned, with that of an
     unknown port last; the switch's ports; and `has_other_ports`. A port is left out if something else may lose
-    probes there: another fault of this switch, a neighbour's, or for loopbacks a link that may be shut."""
+    probes there: another fault of this switch, a neighbour's, as at the port that is `worse`, or for loopbacks a link
+    that may be shut."""
     graph, known, others = evidence.site.graph, evidence.known.faults, _other_faults(evidence, fault)
     ports, is_wide = all_ports_of(graph, int(fault["node"])), fault["slot"] < BY_CHIP
     stage = int(others[0]["slot"] & 1 if others else shared_stage(fault)) if is_wide else int(fault["slot"]) & 1
@@ -192,7 +217,7 @@ def _places_of_ports(
         place_of[1 - stage, :, :-1] = np.where(is_own & (fault["slot"] & ~1 != BY_WHOLE_CHIP), BACK, LEFT_OUT)
     peers, states = graph.peer[ports], evidence.links.table["state"]
     theirs = known["rate"][peers.clip(max=len(known) - 1)] * (peers < len(known))
-    is_hidden = theirs > fault["rate"] * (WIDE_MARGIN / 2 if is_wide else 1 / WIDE_MARGIN**2)
+    is_hidden = (theirs > fault["rate"] * (WIDE_MARGIN / 2 if is_wide else 1 / WIDE_MARGIN**2)) | (ports == worse)
     if is_wide:  # a neighbour's fault that has ended has left its losses in the table, perhaps of another way or size
         is_hidden |= np.isin(ports, crossed["port"][crossed["far_rate"] > fault["rate"]]) & (theirs == 0)
     if fault["mode"] == EATEN:  # nothing would place a loss beyond a mirror that has stopped
@@ -212,8 +237,8 @@ def _places_of_ports(
 def _lost_at_switch(evidence: Evidence, fault: np.void, since: float, rate: float) -> tuple[np.ndarray, np.ndarray]:
     """The losses whose copies end just where such a fault anywhere in the switch would end them, and the hop of each.
     Those that a full queue, a policer or a fault far louder than that `rate` accounts for are left out."""
-    whole, node, mode = np.array([fault])[0], int(fault["node"]), int(fault["mode"])
-    whole["place"], whole["slot"], whole["traffic"], whole["sort"] = evidence.places.first[node] + ALL, BY_ALL, ANY, 0
+    node, mode = int(fault["node"]), int(fault["mode"])
+    whole = changed(fault, place=evidence.places.first[node] + ALL, slot=BY_ALL, traffic=ANY, sort=0)
     rows = join([_possible(evidence, whole, log, since) for log in (evidence.log, evidence.unweighed)])
     losses, is_here = rows["loss"], (rows["path"]["node"] == node) & (rows["path"]["weights"][..., mode] > 0.5)
     numbers = is_here.argmax(axis=1)
@@ -230,8 +255,7 @@ def _lost_at_switch(evidence: Evidence, fault: np.void, since: float, rate: floa
 
 
 def _possible(evidence: Evidence, fault: np.void, log: LossLog, since: float) -> np.ndarray:
-    rows = log.since(0)
-    rows = rows[np.searchsorted(rows["at"], since) :]
+    rows = log.after(since)
     return take(rows, could_lose(evidence.places, fault, rows) & (rows["sent_by"] >= since))
 
 

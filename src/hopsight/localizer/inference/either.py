@@ -22,7 +22,7 @@ from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
 from hopsight.localizer.own_switches import stopped_with_probers
 from hopsight.localizer.tuning import ACTIVE_S, LOUD, PRECISE_ODDS, SHUT_S, SILENT_S
 from hopsight.topology.domains import domain_at
-from hopsight.topology.graph import NONE, UPPER, ports_of, side_of
+from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of, side_of
 
 COUNTED_S = 2.0  # measured: by then the count of losses has mostly shown if two twins are both dead
 ROUGHLY_ALL = 0.25  # measured: a count that began before a switch stopped may put its loss this low
@@ -44,7 +44,7 @@ def of_proof(evidence: Evidence, fault: np.void, rows: np.ndarray, hops: np.ndar
             node >= site.fabric.first_tor and evidence.is_missed[node],
         )
         is_unreached = (is_missed or _is_lifeless_tor(evidence, node, now)) and node not in evidence.starved.tors
-        if port == NONE and fault["mode"] == EATEN and is_unreached:
+        if port == NONE and fault["mode"] == EATEN and (is_unreached or _is_only_way_in(evidence, node)):
             return causes.or_dead_links(site, either, node, graph.peer[ports_of(graph, node, UPPER)].tolist())
         if either:
             return causes.or_dead_links(site, either, node, [graph.peer[uplink]]) if is_link else either
@@ -113,6 +113,15 @@ def _is_lifeless_tor(evidence: Evidence, node: int, now: float) -> bool:
     is_untried = site.graph.level[node] < site.fabric.levels - 1  # its cell does not try the switches above
     is_silent = is_untried and evidence.mirrors.passed_at[node] < now - SHUT_S
     return bool(node >= site.fabric.first_tor and (is_silent or evidence.lifeless_at[node] > now - ACTIVE_S))
+
+
+def _is_only_way_in(evidence: Evidence, node: int) -> bool:
+    """For a switch that nothing passes: whether no probe can get round it, to try it from below."""
+    graph = evidence.site.graph
+    if node >= evidence.site.fabric.first_tor or not graph.level[node] or node not in evidence.lifeless:
+        return False
+    below = graph.peer[ports_of(graph, node, LOWER)]
+    return not any(len(_ways_in(evidence, lower)) for lower in below[below < len(evidence.site.fabric)].tolist())
 
 
 def _was_looped(evidence: Evidence, node: int) -> bool:
