@@ -10,13 +10,11 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from hopsight.base.jit import kernel, signed
-from hopsight.cluster.messages import CORRUPTED, DEAD_FLOW, LARGE, SILENT_HOST, SORTS, UNMARKED
+from hopsight.cluster.messages import LARGE, SILENT_HOST, SORTS
 from hopsight.localizer.evidence.known import Known
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.evidence.no_way import go_round
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, WAY, Places
-from hopsight.localizer.evidence.uplinks import count_at
+from hopsight.localizer.evidence.unnamed import find_unnamed, go_round, name_next_hop
 from hopsight.localizer.tuning import ALERT_ODDS, ENOUGH, LARGE_SHARE, RECENT_S, SILENT_S, SMALL_SHARE, TINY_SHARE
 from hopsight.topology.graph import DOWN, LOWER, NONE, UPPER, ports_of
 
@@ -69,30 +67,32 @@ class FullSizeLosses:
 
     def name(self, losses: np.ndarray, now: float) -> np.ndarray:
         """The same losses, with that switch as the next hop of those whose rack lies below it."""
-        known, (which, nodes) = self._known, _find_vanished(losses, self._switches)
+        if not len(found := find_unnamed(losses)):
+            return losses
+        found = found[found["is_routed"] & (found["to_go"] > 2) & (losses["flags"][found["number"]] & SILENT_HOST == 0)]
+        known, is_large = self._known, losses["large"][found["number"]] > 0
+        nodes = np.where(
+            found["node"] == NONE, self._switches + losses["prober"][found["number"]].astype(int), found["node"]
+        )
         for node in {*nodes.tolist()}:
-            is_large = losses["large"][which] > 0
-            those, of_any_size = which[(nodes == node) & is_large], np.count_nonzero((nodes == node) & ~is_large)
-            marked = losses[those[losses["flags"][those] & UNMARKED == 0]]
+            runs, of_any_size = found[(nodes == node) & is_large], np.count_nonzero((nodes == node) & ~is_large)
             of_layer, own = spells = self._spells(node, now)
+            marked = losses["runs"][runs["number"]] * runs["is_marked"]
             for spell in spells:
-                spell.runs[LOST] += self._lead_on(spell.peers, marked) @ marked["runs"].astype(float)
+                spell.runs[LOST] += self._lead_on(spell.peers, runs["tor"]) @ marked.astype(float)
                 spell.lost_at = now
             is_explained = known.faults["rate"][[node, *own.peers]].any() or known.beside[own.peers, LOWER].any()
-            of_layer.unexplained += len(those) - of_any_size / TINY_SHARE
+            of_layer.unexplained += len(runs) - of_any_size / TINY_SHARE
             of_layer.unexplained = 0 if is_explained else max(of_layer.unexplained, 0)
             if (taker := own.taker if of_layer.taker == NONE else of_layer.taker) in own.peers:
-                those, losses = those[self._lead_on(np.array([taker]), losses[those])[0]], losses.copy()
-                those = those[~go_round(known, self._ancestors, taker, losses[those])]
-                marked = losses[those[losses["flags"][those] & UNMARKED == 0]]
-                losses["path"][those, (losses["last"][those] >> 1) + 1] = taker
-                count_at(self._places, self._in_view, taker, UPPER, marked, now)
-                of_layer.named[of_layer.peers == taker] += marked["runs"].sum()
+                is_so = self._lead_on(np.array([taker]), runs["tor"])[0]
+                is_so &= ~go_round(known, self._ancestors, taker, runs["tor"])
+                losses = name_next_hop(self._places, self._in_view, losses, runs[is_so], taker, UPPER, now)
+                of_layer.named[of_layer.peers == taker] += marked[is_so & runs["is_marked"]].sum()
         return losses
 
-    def _lead_on(self, peers: np.ndarray, losses: np.ndarray) -> np.ndarray:
-        """By peer and loss: whether routing could have sent it that way. A leaf gets no probe for another pod."""
-        tors = losses["path"][np.arange(len(losses)), losses["outward_hops"] - 1].astype(int)
+    def _lead_on(self, peers: np.ndarray, tors: np.ndarray) -> np.ndarray:
+        """By peer and ToR: whether routing could send that rack's probes that way. A leaf gets none for another pod."""
         uppers, rows = peers[:, None], len(self._ancestors)
         bits = self._ancestors[uppers.clip(max=rows - 1), tors >> 6] >> (tors & 63) & 1
         return np.asarray((uppers == tors) | ((uppers < rows) & (bits > 0)))
@@ -149,17 +149,3 @@ class FullSizeLosses:
         for spell in self._of_layers.values():
             if now - spell.since > SILENT_S and spell.unexplained > ENOUGH:
                 yield from spell.peers.tolist() if spell.taker == NONE else [spell.taker]
-
-
-@kernel
-def _find_vanished(losses, switches):
-    """The routed runs that were lost whole above the leaves, with no next hop; and the node that each left."""
-    nodes = np.full(len(losses), NONE)
-    for number, loss in enumerate(losses):
-        hop, flags = loss["last"] >> 1, loss["flags"]
-        is_placed = not flags & (UNMARKED | CORRUPTED | SILENT_HOST) or flags == UNMARKED | DEAD_FLOW
-        is_whole = loss["nic"] >= 0 and loss["together"] == loss["arrived"]
-        if is_placed and is_whole and hop < signed(loss["outward_hops"]) - 2 and loss["path"][hop + 1] == NONE:
-            nodes[number] = loss["path"][hop] if hop >= 0 else switches + signed(loss["prober"])
-    which = np.flatnonzero(nodes != NONE)
-    return which, nodes[which]

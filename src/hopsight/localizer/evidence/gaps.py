@@ -9,11 +9,10 @@ import math
 
 import numpy as np
 
-from hopsight.base.jit import kernel
-from hopsight.cluster.messages import CORRUPTED, HEALTH_S, PINNED, UNMARKED
+from hopsight.cluster.messages import HEALTH_S, UNMARKED
 from hopsight.localizer.evidence.mirrors import Mirrors
 from hopsight.localizer.evidence.places import LEAVING, RUNS, SIDE, Places
-from hopsight.localizer.evidence.uplinks import count_at
+from hopsight.localizer.evidence.unnamed import find_unnamed, name_next_hop
 from hopsight.localizer.tuning import KNOWN_MARGIN, LEAST_EVENTS, RECENT_S, SILENT_S, WIDE_MARGIN
 from hopsight.topology.graph import LOWER, NONE, UPPER, first_tor_of, is_above, ports_of
 
@@ -34,19 +33,17 @@ class Gaps:
         is_uncopied = (losses["nic"] >= 0) & (losses["last"] < 0) & (losses["flags"] & UNMARKED == 0)
         by_size = np.bincount(losses["large"][is_uncopied], losses["runs"][is_uncopied], 2)
         self._uncopied += float(by_size[1] - by_size[0])
-        if not len(which := _find_unnamed(losses)):
-            return losses
-        graph, hop = self._places.graph, losses["last"].astype(int) >> 1
-        outward = losses["outward_hops"][which].astype(int)
-        sides = 2 * losses["path"][which, hop[which]] + np.where(hop[which] < outward, LOWER, UPPER)
-        np.add.at(self._lost, sides, losses["runs"][which])
-        losses, tors = losses.copy() if self.dead else losses, losses["path"][which, outward - 1]
-        for node in self.dead:
-            leads_there = [tor for tor in np.unique(tors) if is_above.py_func(graph, self._ancestors, node, tor)]
+        graph, found = self._places.graph, find_unnamed(losses)
+        found = found[found["is_routed"] & found["is_marked"] & (found["node"] != NONE)]
+        sides = 2 * found["node"] + found["side"]
+        np.add.at(self._lost, sides, losses["runs"][found["number"]])
+        for node in self.dead if len(found) else ():
+            leads_there = [
+                tor for tor in np.unique(found["tor"]) if is_above.py_func(graph, self._ancestors, node, tor)
+            ]
             for side in (UPPER, LOWER):
-                those = which[np.isin(sides, self._facing(node, side)) & np.isin(tors, leads_there)]
-                losses["path"][those, hop[those] + 1] = node
-                count_at(self._places, self._mirrors.in_view, node, side, losses[those], now)
+                runs = found[np.isin(sides, self._facing(node, side)) & np.isin(found["tor"], leads_there)]
+                losses = name_next_hop(self._places, self._mirrors.in_view, losses, runs, node, side, now)
         return losses
 
     def review(self, can_loop: np.ndarray, now: float) -> None:
@@ -94,9 +91,8 @@ class Gaps:
     def _per_link(self, sides: np.ndarray, now: float) -> np.ndarray:
         """The routed runs that have lately left by each link of those sides."""
         places = self._places
-        rates = places.rates(places.first[sides // 2] + SIDE + 2 * LEAVING + sides % 2, now)
-        is_routed = np.arange(rates.shape[1]) & PINNED == 0
-        return np.asarray(RECENT_S * rates[:, is_routed, RUNS].sum(axis=1) / np.diff(places.graph.sides)[sides].clip(1))
+        rates = places.summed_rates(places.first[sides // 2] + SIDE + 2 * LEAVING + sides % 2, RUNS, now, pinned=False)
+        return np.asarray(RECENT_S * rates / np.diff(places.graph.sides)[sides].clip(1))
 
     def _is_still_sent_to(self, node: int, now: float) -> bool:
         """A twin that was losing before, or that has stopped too, could be taking the same probes."""
@@ -115,14 +111,3 @@ class Gaps:
         is_at_once = abs(np.median(self._calm_at[above]) - passed_at[node]) < SILENT_S / WIDE_MARGIN
         is_at_once = (is_at_once or node in self.were_dead) and passed_at[node] < now - SILENT_S
         return not is_new or bool(is_at_once and (passed_at[twins] > now - SILENT_S / 2).all())
-
-
-@kernel
-def _find_unnamed(losses):
-    """The marked, routed runs that were lost whole, and whose next hop no copy showed."""
-    is_found = np.zeros(len(losses), np.bool_)
-    for number, loss in enumerate(losses):
-        hop, is_whole = loss["last"] >> 1, loss["together"] == loss["arrived"]
-        if is_whole and not loss["flags"] & (UNMARKED | CORRUPTED) and loss["nic"] >= 0 and 0 < hop + 1 < loss["hops"]:
-            is_found[number] = loss["path"][hop + 1] == NONE != loss["path"][hop]
-    return np.flatnonzero(is_found)

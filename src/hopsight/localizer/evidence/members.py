@@ -6,20 +6,18 @@ lost, then those were sent its way. If each passes its share, they were lost in 
 """
 
 import math
-from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
 
 from hopsight.base.caches import cached_method
-from hopsight.cluster.messages import CORRUPTED, DEAD_FLOW, PINNED, SORTS, UNMARKED
+from hopsight.cluster.messages import PINNED, SORTS
 from hopsight.localizer.evidence.known import UNPINNED, Known, changed
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.links import Links
 from hopsight.localizer.evidence.losses import EATEN
-from hopsight.localizer.evidence.no_way import go_round
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places
-from hopsight.localizer.evidence.uplinks import count_at
+from hopsight.localizer.evidence.unnamed import find_unnamed, go_round, name_next_hop
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     ALERT_ODDS,
@@ -81,11 +79,11 @@ class Members:
 
     def name(self, losses: np.ndarray, now: float) -> np.ndarray:
         """The same losses, with the far end of such a bundle as their next hop."""
-        for (ports, traffic), those in list(self._by_choice(losses)):
+        for (ports, traffic), runs in self._by_choice(losses):
             choice = self._choices.get((ports, traffic))
             if not choice or now - choice.lost_at > SILENT_S:
                 choice = self._choices[ports, traffic] = Choice(now, now, now, np.zeros((2, len(ports))))
-            marked = losses[those[losses["flags"][those] & UNMARKED == 0]]
+            marked = losses[runs["number"][runs["is_marked"]]]
             choice.just_lost *= math.exp((choice.lost_at - now) / RECENT_S)
             choice.just_lost, choice.lost_at = choice.just_lost + float(marked["runs"].sum()), now
             if now - choice.judged_at > JUDGED_EVERY_S:
@@ -94,13 +92,11 @@ class Members:
                 choice.port = UNDECIDED
             graph = self._site.graph
             is_down = choice.port >= 0 and side_of(graph, choice.port) == LOWER
-            if is_down and go_round(self._known, self._links.ancestors, graph.peer[choice.port], losses[those]).any():
+            if is_down and go_round(self._known, self._links.ancestors, graph.peer[choice.port], runs["tor"]).any():
                 choice.port = UNDECIDED
             if choice.port >= 0:
-                losses = losses.copy()
                 peer, side = int(graph.peer[choice.port]), side_of(graph, graph.far_port[choice.port])
-                losses["path"][those, (losses["last"][those] >> 1) + 1] = peer
-                count_at(self._places, self._in_view, peer, side, marked, now)
+                losses = name_next_hop(self._places, self._in_view, losses, runs, peer, side, now)
         return losses
 
     def _may_be_dead(self, ports: list[int]) -> bool:
@@ -115,35 +111,29 @@ class Members:
         """For each loss: whether it lacks a next hop, and a dead member has been shown there or is still to be ruled
         out. That may take until half the promised time is up; an alert then lists the bundles as another cause."""
         is_so = np.zeros(len(losses), bool)
-        for key, those in self._by_choice(losses):
+        for key, runs in self._by_choice(losses):
             if choice := self._choices.get(key):
                 is_open = choice.port == UNDECIDED and choice.may_be_a_member and now - choice.since < ACTIVE_S
-                is_so[those] = is_open or choice.port >= 0
+                is_so[runs["number"]] = is_open or choice.port >= 0
         return is_so
 
     def had_a_choice(self, losses: np.ndarray) -> np.ndarray:
         """For each loss: whether it is one to which `name` may have given its next hop."""
         unnamed, is_so = losses.copy(), np.zeros(len(losses), bool)
         unnamed["path"][np.arange(len(losses)), np.minimum((losses["last"] >> 1) + 1, losses["hops"] - 1)] = NONE
-        for _, those in self._by_choice(unnamed):
-            is_so[those] = True
+        for _, runs in self._by_choice(unnamed):
+            is_so[runs["number"]] = True
         return is_so
 
-    def _by_choice(self, losses: np.ndarray) -> Iterator[tuple[Key, np.ndarray]]:
-        """The routed runs that were lost whole, by the links that they may have taken next, if any is a bundle."""
-        if not self._has_bundles or not len(losses):
-            return
-        hop, flags, every = losses["last"].astype(int) >> 1, losses["flags"], np.arange(len(losses))
-        nodes, ahead = losses["path"][every, hop], losses["path"][every, np.minimum(hop + 1, losses["hops"] - 1)]
-        is_such = (losses["nic"] != NONE) & (hop >= 0) & (nodes != NONE) & (ahead == NONE)
-        is_such &= losses["together"] == losses["arrived"]
-        is_such &= (flags & (UNMARKED | CORRUPTED) == 0) | (flags == UNMARKED | DEAD_FLOW)
-        tors = np.where(hop < losses["hops"] >> 1, losses["path"][every, losses["outward_hops"] - 1], NONE)
-        found: dict[Key, list[int]] = {}
-        for at, node, tor, traffic in np.array([every, nodes, tors, losses["traffic"]]).T[is_such].tolist():
-            if ports := self._ports_for(node, tor):
-                found.setdefault((ports, traffic), []).append(at)
-        yield from ((key, np.array(those)) for key, those in found.items())
+    def _by_choice(self, losses: np.ndarray) -> list[tuple[Key, np.ndarray]]:
+        """The UNNAMED runs, by the links that they may have taken next, if any is a bundle."""
+        if not self._has_bundles:
+            return []
+        found, chosen = find_unnamed(np.ascontiguousarray(losses)), dict[Key, list[int]]()
+        for at, (node, side, tor, traffic) in enumerate(found[["node", "side", "tor", "traffic"]].tolist()):
+            if node != NONE and (ports := self._ports_for(node, tor if side == LOWER else NONE)):
+                chosen.setdefault((ports, traffic), []).append(at)
+        return [(key, found[those]) for key, those in chosen.items()]
 
     def _find_ports(self, node: int, tor: int) -> tuple[int, ...]:
         """The node's ports to that ToR, or with NONE to the probers; none without a choice or a bundle."""

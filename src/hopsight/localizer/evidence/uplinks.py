@@ -10,11 +10,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopsight.base.jit import kernel, signed
-from hopsight.cluster.messages import CORRUPTED, CROSSING, DEAD_FLOW, LARGE, PINNED, SORTS, UNMARKED, crossing_key
-from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places, add_crossings
+from hopsight.cluster.messages import PINNED, SORTS
+from hopsight.localizer.evidence.places import ENTERING, LEAVING, RUNS, Places
+from hopsight.localizer.evidence.unnamed import find_unnamed, name_next_hop
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, KNOWN_MARGIN, RECENT_S, SIGMAS
-from hopsight.topology.graph import LOWER, NONE, UPPER, first_tor_of, ports_of
+from hopsight.topology.graph import NONE, UPPER, first_tor_of, ports_of
 
 
 class Way(NamedTuple):
@@ -23,17 +23,6 @@ class Way(NamedTuple):
     node: int
     side: int
     traffic: int
-
-
-def count_at(places: Places, in_view: np.ndarray, node: int, side: int, losses: np.ndarray, now: float) -> None:
-    """Routed probes that were sent into that side of a switch. The analyzers could not count them there, and it would
-    seem to lose more than it was sent."""
-    crossings, classes = np.zeros(len(losses), CROSSING), places.total.shape[1] // SORTS
-    is_large = (losses["large"] > 0) & ((side == UPPER) | (losses["nic"] < 0))  # a reply is always small
-    cells = SORTS * losses["traffic"].astype(int) + LARGE * is_large
-    crossings["key"] = crossing_key(2 * (len(places.graph.peer) + node) + side, 1 - side, 0, classes) + cells
-    crossings["probes"], crossings["runs"] = losses["probes"], losses["runs"]
-    add_crossings(places, crossings, in_view, now)
 
 
 class IdleUplinks:
@@ -46,23 +35,22 @@ class IdleUplinks:
         """The same losses, with that link's far end as their next hop."""
         if not len(losses) or can_loop.all():
             return losses
-        if not len(which := _find_unnamed(self._places.graph, can_loop, losses)):
-            return losses
-        hop, is_repeat = losses["last"].astype(int) >> 1, losses["flags"] == UNMARKED | DEAD_FLOW
-        losses, nodes = losses.copy(), losses["path"][which, hop[which]]
-        sides, classes = np.where(hop[which] < losses["outward_hops"][which], LOWER, UPPER), losses["traffic"][which]
-        for way in sorted({*map(Way, nodes.tolist(), sides.tolist(), classes.tolist())}):
-            those = which[(nodes == way.node) & (sides == way.side) & (classes == way.traffic)]
-            those, repeats = those[~is_repeat[those]], those[is_repeat[those]]
-            lost = self._lost_lately(way, now) + float(losses["runs"][those].sum())
+        graph, found = self._places.graph, find_unnamed(losses)
+        has_choice = (found["side"] == UPPER) | (found["to_go"] > 2)  # the last two hops down follow from the rack
+        found = found[found["is_routed"] & (found["node"] != NONE) & has_choice]
+        for way in sorted({*map(Way._make, found[["node", "side", "traffic"]].tolist())}):
+            if (can_loop[way.node] & can_loop[graph.peer[ports_of(graph, way.node, way.side)]]).all():
+                continue  # loopbacks test every such link
+            runs = found[(found["node"] == way.node) & (found["side"] == way.side) & (found["traffic"] == way.traffic)]
+            marked = runs[runs["is_marked"]]
+            lost = self._lost_lately(way, now) + float(losses["runs"][marked["number"]].sum())
             self._lost[way] = lost, now
             peer = self._far_end(way, lost, now) if lost > ENOUGH / 2 else NONE
             short, short_at = self._short.get(way, (NONE, now))
             peer = short if (is_short := peer == NONE and now - short_at < ACTIVE_S) else peer
             if peer != NONE and not (can_loop[way.node] and can_loop[peer]):
-                named = np.concatenate([those, repeats]) if is_short else those
-                losses["path"][named, hop[named] + 1] = peer
-                count_at(self._places, self._in_view, peer, 1 - way.side, losses[those], now)
+                named = runs if is_short else marked
+                losses = name_next_hop(self._places, self._in_view, losses, named, peer, 1 - way.side, now)
         return losses
 
     def _lost_lately(self, way: Way, now: float) -> float:
@@ -85,24 +73,6 @@ class IdleUplinks:
             is_in_use |= max(came.max(), ENOUGH) / 2 < back < 2 * came.max()
         found, is_its_share = peers[is_idle & is_in_use], went.max() / 2 < lost < 2 * went.max()
         return int(found[0]) if is_its_share and len(found) == 1 else NONE
-
-
-@kernel
-def _find_unnamed(graph, can_loop, losses):
-    """The routed runs that were lost whole as they left a switch, by a link that no copy shows, where loopbacks cannot
-    test every such link. A loopback needs IP-in-IP at both ends. The last two hops down follow from the rack."""
-    is_found = np.zeros(len(losses), np.bool_)
-    for number, loss in enumerate(losses):
-        hop, flags, outward = loss["last"] >> 1, loss["flags"], signed(loss["outward_hops"])
-        has_choice = 0 <= hop < outward - 2 or outward <= hop < signed(loss["hops"]) - 1
-        if loss["nic"] < 0 or not has_choice or loss["together"] != loss["arrived"]:
-            continue
-        node, is_placed = loss["path"][hop], not flags & (UNMARKED | CORRUPTED) or flags == UNMARKED | DEAD_FLOW
-        if is_placed and loss["path"][hop + 1] == NONE != node:
-            side = 2 * node + (LOWER if hop < outward else UPPER)
-            for port in range(graph.sides[side], graph.sides[side + 1]):
-                is_found[number] |= not (can_loop[node] and can_loop[graph.peer[port]])
-    return np.flatnonzero(is_found)
 
 
 def _short_of(down: np.ndarray, up: np.ndarray, lost: float) -> int:
