@@ -15,7 +15,7 @@ from hopsight.base.config import Promise
 from hopsight.base.records import Reason, Wait
 from hopsight.cluster import messages
 from hopsight.localizer.inference.candidates import best_weighing
-from hopsight.localizer.inference.nearby import rows_near
+from hopsight.localizer.inference.nearby import samples_near
 from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.watch import Watch
 from hopsight.plan.rounds import FOLLOW_UP, NICS, REPEAT, RUN, STEP_S, SWITCHES, Avoided, Plan, segment
@@ -202,7 +202,8 @@ class Bench:
     # What the two checks say
 
     def rows_near(self, switch: str, since: int = 0) -> np.ndarray:
-        return rows_near(self.evidence.known, self.number[switch], self.evidence.log.since(since))
+        logged, never = self.evidence.log.since(since), np.full(self.site.nodes, -np.inf)
+        return [*samples_near(self.evidence.known, self.number[switch], logged, never)][-1]
 
     def verdict(self, switch: str, is_congestion: bool = False, since: int = 0) -> Proof | Wait:
         """On the fault in it that fits best."""

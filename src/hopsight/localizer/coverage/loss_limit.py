@@ -27,6 +27,10 @@ class LossLimit:
         a switch that loses nearly the promised rate, so it is not followed any further."""
         return np.asarray(np.interp(lost, self._counts, self._surcharges), np.float32)
 
+    def is_met(self, if_due: np.ndarray, lost: np.ndarray) -> np.ndarray:
+        """Whether a test passes in which the promised loss would have dropped `if_due` probes."""
+        return np.asarray(if_due - self.clean >= LOSS_COST * lost + self.surcharge(lost))
+
 
 def _poisson_limit(count: int, chance: float) -> float:
     """The mean at which a Poisson count is at most `count` with that chance. Found by iterating on the tail's sum."""

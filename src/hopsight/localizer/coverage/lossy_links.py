@@ -49,8 +49,7 @@ class LossyLinks:
         self._log.add(shortened(rows, is_placed & (rows["explained"] < LOUD)))
 
     def review(self, now: float) -> None:
-        evidence, rows = self._evidence, self._log.since(0)
-        rows = rows[np.searchsorted(rows["at"], now - WINDOW_S) :]
+        evidence, rows = self._evidence, self._log.after(now - WINDOW_S)
         explain(evidence.known, rows)
         numbers, links = self._links_of(rows)
         each, which, counts = np.unique(links, return_inverse=True, return_counts=True)
@@ -62,11 +61,10 @@ class LossyLinks:
     def _count_probes(self, links: np.ndarray, now: float) -> None:
         places, crossed = self._evidence.places, np.zeros((len(links), len(self._moments)))
         crossed[np.isin(links, self._links), :-1] = self._crossed[np.isin(self._links, links), 1:]
-        rates = places.summed_rates(places.of_port[links, 0] + LEAVING, PROBES, now, routed=False)
+        leaving = places.of_port[links, 0] + LEAVING
+        rates = places.summed_rates(leaving, PROBES, now, routed=False)
         if (is_bundle := self._are_bundles(links)).any():
-            rates[is_bundle] = places.summed_rates(
-                places.of_port[links[is_bundle], 0] + LEAVING, PROBES, now, pinned=False
-            )
+            rates[is_bundle] = places.summed_rates(leaving[is_bundle], PROBES, now, pinned=False)
         crossed[:, -1] = crossed[:, -2] + rates * (now - self._moments[-1])
         self._links, self._crossed, self._moments = links, crossed, np.append(self._moments[1:], now)
 

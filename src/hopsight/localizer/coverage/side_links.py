@@ -6,7 +6,7 @@ Loopbacks that are lost anywhere on their way count against the link. Only marke
 import numpy as np
 
 from hopsight.base.records import Reason
-from hopsight.localizer.coverage.loss_limit import LOSS_COST, LossLimit
+from hopsight.localizer.coverage.loss_limit import LossLimit
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.side_links import LATE_S
@@ -21,9 +21,11 @@ class SideLinkTest:
         """For each link: whether it passes in every class, and whether it would have if nothing had been lost."""
         returned, lost = self._evidence.side_links.lately(now)
         each = SIDE_PASSES * self._evidence.site.promise.loss
-        passes = each * returned - self._limit.clean >= LOSS_COST * lost + self._limit.surcharge(lost)
+        passes = self._limit.is_met(each * returned, lost)
         has_enough, has_class = each * (returned + lost) >= self._limit.clean, self._evidence.side_links.has_class
-        return passes.all(axis=1, where=has_class) & has_class.any(axis=1), has_enough.all(axis=1, where=has_class)
+        return np.asarray(passes.all(axis=1, where=has_class) & has_class.any(axis=1)), has_enough.all(
+            axis=1, where=has_class
+        )
 
     def lay_over(self, reasons: np.ndarray, now: float) -> None:
         """Takes `watched` back from both ends of each link that does not pass, unless one already answers for it. A

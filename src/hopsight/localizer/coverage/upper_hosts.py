@@ -9,7 +9,7 @@ import math
 import numpy as np
 
 from hopsight.base.records import Reason
-from hopsight.localizer.coverage.loss_limit import LOSS_COST, LossLimit
+from hopsight.localizer.coverage.loss_limit import LossLimit
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.upper_hosts import KEPT_S
 from hopsight.localizer.inference.odds import odds_against
@@ -32,13 +32,12 @@ class UpperHostTest:
             if reasons[node] != Reason.watched:
                 continue
             answered, lost, gaps = self._evidence.upper_hosts.since(node, now - KEPT_S)
-            spare = promised * answered - self._limit.clean
-            if (spare >= LOSS_COST * (lost + gaps) + self._limit.surcharge(lost + gaps)).all():
+            if self._limit.is_met(promised * answered, lost + gaps).all():
                 continue
             odds = max(map(odds_against, lost / (answered + lost + 1), [harmless] * site.classes, lost))
             if odds > RIVAL_ODDS and now - self._fault_at[node] > WINDOW_S:
                 reasons[node] = Reason.last_hop_loss
-            elif spare.min() >= 0:
+            elif promised * answered.min() >= self._limit.clean:
                 reasons[node] = Reason.loss_not_located
             else:
                 reasons[node] = Reason.too_few_probes if answered.all() else Reason.hosts_not_answering

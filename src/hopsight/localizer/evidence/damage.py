@@ -11,8 +11,7 @@ from hopsight.localizer.tuning import LARGE_SHARE, RECENT_S, SILENT_S
 
 def reached_damaged(evidence: Evidence, now: float) -> np.ndarray:
     """The nodes that most marked probes get to with damage from an earlier switch."""
-    rows = evidence.log.since(0)
-    rows = rows[np.searchsorted(rows["at"], now - SILENT_S) :]
+    rows = evidence.log.after(now - SILENT_S)
     rows = take(rows, rows["loss"]["flags"] & CORRUPTED > 0)
     hops, paths = np.arange(rows["path"].shape[1]), rows["path"]["node"]
     which, at = np.nonzero((rows["seen_at"][:, None] < hops) & (hops < rows["hops"][:, None]) & (paths >= 0))

@@ -12,7 +12,7 @@ from hopsight.cluster.messages import PINNED, SORTS
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.links import Links
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, place_at, weight_of
-from hopsight.localizer.evidence.places import BY_PORT, BY_SIDE, BY_WAY, ENTERING, LEAVING, SIDE, WAY, Places
+from hopsight.localizer.evidence.places import BY_ALL, BY_PORT, BY_SIDE, BY_WAY, ENTERING, LEAVING, SIDE, WAY, Places
 from hopsight.plan.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
 
@@ -87,6 +87,17 @@ def on_side(places: Places, fault: np.void, side: int, stage: int, **fields: Any
 def on_way(places: Places, fault: np.void, way: int, **fields: Any) -> np.void:
     """The same fault, of the probes that take that way through its switch."""
     return changed(fault, slot=BY_WAY, port=NONE, place=places.first[fault["node"]] + WAY + way, **fields)
+
+
+def on_whole(places: Places, fault: np.void, **fields: Any) -> np.void:
+    """The same fault, of all the probes that cross its switch."""
+    return changed(fault, slot=BY_ALL, port=NONE, place=places.first[fault["node"]], **fields)
+
+
+def cells_hit(places: Places, fault: np.void, routed: bool = True, pinned: bool = True) -> np.ndarray:
+    """For each cell: whether the fault takes such probes, and they are of those kinds."""
+    cells = range(places.total.shape[1])
+    return np.array([(pinned if cell & PINNED else routed) and bool(is_hit.py_func(fault, cell)) for cell in cells])
 
 
 def link_stage(fault: np.void) -> int:

@@ -330,7 +330,7 @@ def note_eaten(links, missing, rows):
 
 
 @hot
-def note_deaths(graph, links, lost, ancestors, has_vanished, rows, sent_at, hits):
+def note_deaths(graph, links, lost, has_vanished, rows, sent_at, hits):
     found = 0
     for row in rows:
         loss, last = row["loss"], row["path"][row["seen_at"]]

@@ -12,7 +12,7 @@ import math
 import numpy as np
 
 from hopsight.cluster import messages
-from hopsight.cluster.messages import PINNED, REPLIED, ROUTED, SORTS
+from hopsight.cluster.messages import REPLIED, ROUTED
 from hopsight.localizer.evidence.crossed import CrossedUplinks
 from hopsight.localizer.evidence.link_counts import (
     EATEN_ODDS,
@@ -136,7 +136,7 @@ class Links:
         hits = np.zeros(len(rows) * rows["path"].shape[1] + 1, np.int32)
         graph, egress = self._site.graph, self._site.fabric.egress
         note_eaten(self.table, self._missing, rows)
-        found = note_deaths(graph, self.table, self._lost, self.ancestors, has_vanished, rows, sent_at, hits)
+        found = note_deaths(graph, self.table, self._lost, has_vanished, rows, sent_at, hits)
         # Probes for a rack that never answers are among those expected to die on a dead link, so their deaths count.
         has_a_way = (self.reached_at > sent_at - 2 * SHUT_S) & (self._replied_at < sent_at - SILENT_S)
         note_routed(graph, self._places.is_bundle, self.table, self.ancestors, egress, self._missing, has_a_way, rows)
@@ -239,11 +239,8 @@ class Links:
             if port not in self._inherited and (link := self.table[port])["deaths"]:
                 self._inherited.add(port)
                 self._retried_until[port] = now + SILENT_S
-                link["state"], link["odds"], link["deaths"] = (
-                    State.shut,
-                    -DEAD_ODDS,
-                    max(link["deaths"], BLOCKING_DEATHS),
-                )
+                link["state"], link["odds"] = State.shut, -DEAD_ODDS
+                link["deaths"] = max(link["deaths"], BLOCKING_DEATHS)
                 link["died_at"], link["dead_at"] = min(link["died_at"], now) - ACTIVE_S, 0
         for port in [port for port, until in self._retried_until.items() if now > until]:
             del self._retried_until[port]
@@ -256,8 +253,7 @@ class Links:
         self.is_bypassed[:] = False
         if len(down := shut[shut >= graph.sides[2 * graph.owner[shut] + 1]]):
             nodes = np.flatnonzero(~self._ways_home.left(down, down[:0])[: self._site.fabric.first_tor])
-            is_routed = np.arange(SORTS * self._site.classes) & PINNED == 0
-            routed = places.rates(places.first[nodes] + WAY + DOWN, now)[:, is_routed, RUNS].sum(axis=1)
+            routed = places.summed_rates(places.first[nodes] + WAY + DOWN, RUNS, now, pinned=False)
             self.is_bypassed[nodes] = RECENT_S * routed < 1
 
     def _are_eaten(self, ports: np.ndarray, links: np.ndarray) -> np.ndarray:
@@ -378,10 +374,8 @@ class Links:
         # One that hardly any get to must still come to read as shut, or it would hold up its neighbours' alerts.
         arriving = np.where(owner < len(fabric), self._arriving.take(owner, mode="clip"), 1).clip(SMALL_SHARE)
         expected = np.where(side == LOWER, down * arriving, up) / ways
-        is_pinned = np.arange(SORTS * self._site.classes) & PINNED > 0
-        looped = RECENT_S * places.rates(places.first[owner] + SIDE + 2 * LEAVING + side, now)[:, is_pinned, RUNS].sum(
-            1
-        )
+        leaving = places.first[owner] + SIDE + 2 * LEAVING + side
+        looped = RECENT_S * places.summed_rates(leaving, RUNS, now, routed=False)
         on_these = np.bincount(2 * owner + side, links["lost"], len(self._lost))[2 * owner + side]
         elsewhere = (self._lost[2 * owner + side] - on_these) / np.maximum(looped - on_these, LEAST_EVENTS)
         share = np.minimum(DEAD_SHARE + elsewhere.clip(0) * ways, 1)

@@ -7,7 +7,7 @@ a bundle is among the others, since one of its members may be dead, or if the li
 import numpy as np
 
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.losses import EATEN, next_hops
 from hopsight.localizer.tuning import BLOCKING_DEATHS, GROSS_LOSS, LOUD, SHUT_S, SILENT_S, WIDE_MARGIN
 from hopsight.plan.site import Site
 from hopsight.topology.graph import LOWER, NONE, UPPER, Graph, port_towards, ports_of
@@ -36,7 +36,7 @@ def may_be_eaten_by_partner(site: Site, faults: np.ndarray, fault: np.void, rows
     whether it may be one of those, or is of a loopback on a link that those make seem dead. `faults` are the proved."""
     if not site.fabric.has_bonds:
         return np.zeros(len(rows), bool)
-    ahead = rows["path"]["node"][np.arange(len(rows)), np.minimum(rows["seen_at"] + 1, rows["hops"] - 1)]
+    ahead = next_hops(rows)["node"]
     tors = np.where((ahead >= 0) & (ahead < len(site.fabric)), ahead, 0)
     theirs = faults[partners := site.fabric.partner[tors]]
     is_so = (partners != tors) & (partners != fault["node"]) & (theirs["mode"] == EATEN) & (theirs["rate"] > LOUD)

@@ -49,7 +49,7 @@ def best_weighing(
     least: float = 0,
     work: np.ndarray | None = None,
 ) -> Weighing | None:
-    """Weighs the fault that fits best, once other causes have had their share. `rows` are from `nearby.rows_near`.
+    """Weighs the fault that fits best, once other causes have had their share. `rows` are from `samples_near`.
     `least` is the rate of the likeliest fault, where congestion is supposed instead. `work` is counted down."""
     work = allowance() if work is None else work
     first, best = _weigh_best_fits(known, node, rows, QUEUE if is_congestion else RANDOM, least, work)

@@ -7,12 +7,12 @@ it lost one. A fault on each link from above then fits better. Its side towards 
 import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import ANY, FAULT
-from hopsight.localizer.evidence.losses import EATEN, take
-from hopsight.localizer.evidence.places import BY_ALL, BY_SIDE, ENTERING, SIDE
+from hopsight.localizer.evidence.known import new_fault, on_side, on_whole
+from hopsight.localizer.evidence.losses import EATEN, next_hops, take
+from hopsight.localizer.evidence.places import ENTERING
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.tuning import LARGE_SHARE, RIVAL_ODDS
-from hopsight.topology.graph import NONE, UPPER
+from hopsight.topology.graph import UPPER
 
 
 def weigh_as_dead(evidence: Evidence, node: int, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
@@ -34,17 +34,14 @@ def weigh_as_dead_alone(
     # Where copies are missing before it too, it fits as well as its links do, but only those may claim the loss.
     path = rows["path"]
     is_beyond = (path["node"] == node) & (path["weights"][..., EATEN] > 0.5)
-    is_next = path["node"][np.arange(len(rows)), np.minimum(rows["seen_at"] + 1, rows["hops"] - 1)] == node
+    is_next = next_hops(rows)["node"] == node
     return _weigh_way_in(evidence, node, take(rows, is_next | ~is_beyond.any(axis=1)), work)
 
 
 def _weigh_way_in(evidence: Evidence, node: int, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
-    fault = np.zeros(1, FAULT)[0]
-    fault["node"], fault["port"], fault["traffic"], fault["mode"], fault["rate"] = node, NONE, ANY, EATEN, 1
-    fault["slot"], fault["place"] = BY_SIDE + ENTERING, evidence.places.first[node] + SIDE + 2 * ENTERING + UPPER
+    fault = on_side(evidence.places, new_fault(node, mode=EATEN, rate=1), UPPER, ENTERING)
     found = weigh(evidence.known, fault, rows, work)
     if not found or found.margin < RIVAL_ODDS or found.fault["rate"] < LARGE_SHARE:
         return None
-    whole = found.fault  # nothing passes it from below either
-    whole["slot"], whole["place"], whole["precise"] = BY_ALL, evidence.places.first[node], RIVAL_ODDS
-    return found
+    # Nothing passes it from below either.
+    return found._replace(fault=on_whole(evidence.places, found.fault, precise=RIVAL_ODDS))

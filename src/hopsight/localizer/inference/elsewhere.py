@@ -42,7 +42,7 @@ def is_narrow(fault: np.void) -> bool:
 
 def _share_by_link(graph: Graph, wide: Weighing, port: int) -> float:
     """Of the probes that it is set against, those that ECMP sent by that link, and whose losses were left out."""
-    side, hops = side_of(graph, port), wide.rows["path"][np.arange(len(wide.rows)), wide.hops]
+    side, hops = side_of(graph, port), wide.own_hops
     could_take_it = ((hops["way"] >> 1 == side) | (hops["way"] & 1 == side)) & (wide.rows["loss"]["nic"] >= 0)
     links = len(ports_of(graph, graph.owner[port], side))
     return 1 / links if links > 1 and not is_narrow(wide.fault) and could_take_it.all() else 0.0

@@ -6,7 +6,7 @@ import numpy as np
 
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SORTS
-from hopsight.localizer.evidence.known import ANY, FAULT, UNPINNED, acts_at, changed, is_hit
+from hopsight.localizer.evidence.known import ANY, FAULT, UNPINNED, acts_at, cells_hit, changed, is_hit
 from hopsight.localizer.evidence.losses import EATEN, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
 from hopsight.localizer.evidence.places import (
     ALL,
@@ -75,7 +75,7 @@ def routed_and_looped(places: Places, fault: np.void) -> tuple[float, float]:
 
 def probed_at_port(places: Places, fault: np.void) -> float:
     """`probed_by`, without its port's share of the probes that were not counted by port."""
-    cells = [cell for cell in range(places.total.shape[1]) if is_hit.py_func(fault, cell)]
+    cells = np.flatnonzero(cells_hit(places, fault)).tolist()
     units = [unit_of.py_func(fault["pattern"], cell & PINNED != 0) for cell in cells]
     return float(places.total[fault["place"], cells, units].sum())
 

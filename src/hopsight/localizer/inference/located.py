@@ -6,30 +6,26 @@ import numpy as np
 
 from hopsight.cluster.messages import LARGE, PINNED, SLOW_HOST, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import changed, is_hit, link_stage, new_fault, on_port
+from hopsight.localizer.evidence.known import cells_hit, changed, link_stage, new_fault, on_port
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, hops_at, last_hops, logged_after, take
 from hopsight.localizer.evidence.members import has_bundle
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES
-from hopsight.localizer.inference.controls import (
-    echoes_at,
-    is_far_end_clear,
-    is_side_clear,
-    lost_at_hosts,
-)
+from hopsight.localizer.inference.controls import echoes_at, is_far_end_clear, is_side_clear, lost_at_hosts
 from hopsight.localizer.inference.counted_links import is_count_misled
 from hopsight.localizer.inference.echoes import may_be_echoes
 from hopsight.localizer.inference.elsewhere import rows_elsewhere
 from hopsight.localizer.inference.even_uplinks import is_on_every_uplink
 from hopsight.localizer.inference.full_size import spares_other_uplinks
-from hopsight.localizer.inference.last_uplink import (
-    last_uplink,
-    loses_alike_at_hosts,
-    only_looped_uplink,
-)
+from hopsight.localizer.inference.last_uplink import last_uplink, loses_alike_at_hosts, only_looped_uplink
 from hopsight.localizer.inference.look_alikes import may_be_hosts
-from hopsight.localizer.inference.neighbours import beside_far_end, do_top_switches_lose_alike, has_twins
+from hopsight.localizer.inference.neighbours import (
+    beside_far_end,
+    do_top_switches_lose_alike,
+    has_twins,
+    odds_of_unlike_shares,
+)
 from hopsight.localizer.inference.one_link import spares_other_ways
 from hopsight.localizer.inference.other_tops import spares_other_racks
 from hopsight.localizer.inference.own_links import lose_alike
@@ -166,9 +162,7 @@ def _is_one_the_far_ends(evidence: Evidence, weighing: Weighing, ports: list[int
     (_, if_alike, stray), (here, expected, there) = sorted(counts, key=lambda each: each[2] / (each[1] + 1))
     if not here or there < max(LEAST_EVENTS, expected / WIDE_MARGIN) or stray > 1 + TINY_SHARE * if_alike:
         return False
-    share, seen = here / (here + expected + 1e-6), here / (here + there)
-    odds = here * math.log(seen / share) + there * math.log((1 - seen) / (1 - share))
-    return bool(seen < share or odds < PRECISE_ODDS)
+    return bool(there > expected or odds_of_unlike_shares(here, expected, there) < PRECISE_ODDS)
 
 
 def _are_not_further_on(
@@ -275,8 +269,7 @@ def _other_links_in_view(
         is_hidden, logged = is_hidden | (others == theirs["port"]), rows_elsewhere(places, theirs, logged)
     if not is_hidden.any():
         return 1.0, logged
-    is_like = [is_hit.py_func(fault, cell) for cell in range(places.total.shape[1])]
-    probed = places.rates(places.of_port[others, 0] + stage, now)[:, is_like, PROBES].sum(axis=1)
+    probed = places.rates(places.of_port[others, 0] + stage, now)[:, cells_hit(places, fault), PROBES].sum(axis=1)
     return float(probed[~is_hidden].sum() / (probed.sum() + 1)), logged
 
 

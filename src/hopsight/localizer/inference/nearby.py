@@ -32,13 +32,10 @@ LAYER_WEIGHT = 0.25  # chosen: from this weight at a hop, its whole layer's loss
 LEAST_RIVAL_SHARE = 0.25  # chosen: a far rival that could have had fewer of a switch's losses cannot clear it
 
 
-def rows_near(known: Known, node: int, logged: np.ndarray) -> np.ndarray:
-    """At most ENOUGH of each kind from each switch; each then stands for several."""
-    return [*samples_near(known, node, logged, np.full(len(known.faults), -np.inf))][-1]
-
-
 def samples_near(known: Known, node: int, logged: np.ndarray, overrun_at: np.ndarray) -> Iterator[np.ndarray]:
-    """Where mirrors miss copies, every loss in the fabric may be anybody's. A small sample then comes first, which is
+    """Each has at most ENOUGH losses of each kind from each switch, which then stand for several.
+
+    Where mirrors miss copies, every loss in the fabric may be anybody's. A small sample then comes first, which is
     enough to see that they are others'. It is too lumpy to rule those out, so a proof must rest on the last.
     `overrun_at` is when each node's policer of IP-in-IP last was."""
     crowding = crowding_of(len(known.faults))

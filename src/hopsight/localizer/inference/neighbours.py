@@ -12,9 +12,19 @@ import numpy as np
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SORTS, TAIL
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import acts_at, is_hit, known_rate
+from hopsight.localizer.evidence.known import acts_at, cells_hit, is_hit, known_rate, link_stage, on_port, on_side
 from hopsight.localizer.evidence.link_counts import State, worst_link
-from hopsight.localizer.evidence.losses import EATEN, HOST, NEAR_HOPS, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
+from hopsight.localizer.evidence.losses import (
+    EATEN,
+    HOST,
+    NEAR_HOPS,
+    NEGLIGIBLE,
+    SHOWN,
+    logged_after,
+    near_hops,
+    place_at,
+    weight_of,
+)
 from hopsight.localizer.evidence.places import (
     BY_ALL,
     BY_CHIP,
@@ -28,6 +38,7 @@ from hopsight.localizer.evidence.places import (
     WAY,
     Places,
     note_recent,
+    side_at,
 )
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.patterns import RANDOM
@@ -44,9 +55,8 @@ def is_apart(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray, logged
     """Which losses the neighbour that could have had the most could not. Only one is set aside: were all of them, two
     dead spines would clear each other, since every leaf below them loses probes too."""
     fault, rows = weighing.fault, weighing.rows
-    logged = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
-    nodes, rates = rates_beside(evidence.known, int(fault["node"]), rows, logged, now)
-    own = fault["rate"] * rows["path"]["weights"][np.arange(len(rows)), weighing.hops, fault["mode"]]
+    nodes, rates = rates_beside(evidence.known, int(fault["node"]), rows, logged_after(logged, now - SILENT_S), now)
+    own = fault["rate"] * weighing.own_hops["weights"][:, fault["mode"]]
     is_theirs = WIDE_MARGIN * rates > own[:, None]
     events = np.bincount(nodes.ravel() + 1, (is_theirs * (rows["loss"]["events"] * is_sure)[:, None]).ravel())
     return ~(is_theirs & (nodes == events.argmax() - 1)).any(axis=1)
@@ -72,27 +82,24 @@ def may_be_of_heavy_fault(evidence: Evidence, weighing: Weighing) -> np.ndarray:
 
 def _on_whole_side(places: Places, fault: np.void) -> np.void:
     """A fault of one way through a switch, widened to both ways through the side on which its copies end."""
-    wide: np.void = np.array([fault])[0]
-    if fault["slot"] == BY_WAY:
-        first, stage = places.first[fault["node"]], LEAVING if fault["mode"] == SHOWN else ENTERING
-        way = fault["place"] - first - WAY
-        wide["place"] = first + SIDE + 2 * stage + (way & 1 if stage == LEAVING else way >> 1)
-        wide["slot"], wide["sort"] = BY_SIDE + stage, fault["sort"] & ~PINNED
-    return wide
+    if fault["slot"] != BY_WAY:
+        return fault
+    way, stage = fault["place"] - places.first[fault["node"]] - WAY, link_stage(fault)
+    return on_side(places, fault, side_at.py_func(way, stage), stage, sort=fault["sort"] & ~PINNED)
 
 
 def do_top_switches_lose_alike(evidence: Evidence, fault: np.void, now: float) -> bool:
     """For a loud fault on a top switch's links to the probers: whether no other top switch has been shown to fare
     better or worse on its own. Then the probers themselves would lose just the same probes."""
-    places, logged, node = evidence.places, evidence.log.since(0), int(fault["node"])
+    places, node = evidence.places, int(fault["node"])
     tops = np.flatnonzero((evidence.site.fabric.level == 0) & domain_at(evidence.site.fabric, node).has_switch)
     is_other = evidence.mirrors.is_heard(now)[tops] & evidence.can_loop[tops] & (tops != node)
     is_other &= evidence.known.faults["rate"][tops] == 0
     if fault["rate"] < LOUD or not is_other.any():
         return False
-    logged, is_in = logged[np.searchsorted(logged["at"], now - SILENT_S) :], fault["mode"] == EATEN
+    logged, is_in = evidence.log.after(now - SILENT_S), fault["mode"] == EATEN
     hops = logged["path"][np.arange(len(logged)), 1 if is_in else logged["hops"] - 2]
-    is_like = np.array([cell & PINNED != 0 and is_hit.py_func(fault, cell) for cell in range(places.total.shape[1])])
+    is_like = cells_hit(places, fault, routed=False)
     is_there = (logged["seen_at"] == (0 if is_in else logged["hops"] - 2)) & is_like[hops["cell"]]
     lately = logged["loss"]["probes"] * np.exp((logged["at"] - now) / RECENT_S)
     lost = np.bincount(hops["node"][is_there], lately[is_there], evidence.site.nodes)[tops]
@@ -112,9 +119,7 @@ def odds_of_hidden_links(evidence: Evidence, weighing: Weighing, now: float) -> 
     graph, places, fault, links = evidence.site.graph, evidence.places, weighing.fault, evidence.links.table
     if not (others := hidden_links(evidence, fault, now)):
         return -math.inf
-    logged, odds = evidence.log.since(0), math.inf
-    logged = logged[np.searchsorted(logged["at"], now - 2 * ACTIVE_S) :]
-    is_like = [cell & PINNED != 0 and is_hit.py_func(fault, cell) for cell in range(places.total.shape[1])]
+    logged, is_like, odds = evidence.log.after(now - 2 * ACTIVE_S), cells_hit(places, fault, routed=False), math.inf
     for port in others:
         here, expected, there, lately = beside_far_end(graph, links, fault, port, logged, now, 0.0)
         if evidence.mirrors.is_heard(now, graph.peer[port]):
@@ -124,19 +129,26 @@ def odds_of_hidden_links(evidence: Evidence, weighing: Weighing, now: float) -> 
         times = lately / max(RECENT_S * places.rates(far_end, now)[0, is_like, PROBES].sum(), 1) / fault["rate"]
         if here < WIDE_MARGIN or not 1 / WIDE_MARGIN < times < 2 * WIDE_MARGIN:
             return -math.inf
-        share, seen = here / (here + expected + 1e-6), here / (here + there + 1e-9)
-        ratio = here * math.log(seen / share) + there * math.log((1 - seen) / (1 - share))
-        odds = min(odds, ratio if 1 / WIDE_MARGIN < times * (1 - there / (expected + 1e-6)) < WIDE_MARGIN else 0.0)
+        is_alike = 1 / WIDE_MARGIN < times * (1 - there / (expected + 1e-6)) < WIDE_MARGIN
+        odds = min(odds, odds_of_unlike_shares(here, expected, there) if is_alike else 0.0)
     return odds
+
+
+def odds_of_unlike_shares(here: float, expected: float, there: float) -> float:
+    """That a link and its far end's other links lose at different rates. The counts are as from `beside_far_end`."""
+    share, seen = here / (here + expected + 1e-6), here / (here + there + 1e-9)
+    return here * math.log(seen / share) + there * math.log((1 - seen) / (1 - share))
 
 
 def _odds_of_excess(
     evidence: Evidence, fault: np.void, port: int, lost: float, logged: np.ndarray, now: float
 ) -> float:
     """That the link loses as much as the fault does on top of its far end's known loss, against that loss alone."""
-    places, other = evidence.places, np.array([fault])[0]
-    other["place"] = places.of_port[port, 0] + (fault["slot"] & 1)
-    if probed_by(places, other) * fault["rate"] > 2 * LEAST_EVENTS + WIDE_MARGIN * lost:
+    places = evidence.places
+    if (
+        probed_by(places, on_port(places, fault, port, fault["slot"] & 1)) * fault["rate"]
+        > 2 * LEAST_EVENTS + WIDE_MARGIN * lost
+    ):
         return -math.inf
     here, expected, there, _ = beside_far_end(places.graph, evidence.links.table, fault, port, logged, now, SURE)
     if here < 2 * LEAST_EVENTS:

@@ -2,9 +2,8 @@
 
 import numpy as np
 
-from hopsight.cluster.messages import PINNED
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import is_hit
+from hopsight.localizer.evidence.known import cells_hit
 from hopsight.localizer.evidence.places import LEAVING, PROBES
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.weigh import Weighing
@@ -16,7 +15,7 @@ def loss_in_view(evidence: Evidence, weighing: Weighing) -> tuple[float, float]:
     """A ToR's rate and events, by the replies that go up to its sound leaves; or zeros. What it loses on the way to a
     far lossier leaf is put on that leaf, while the replies that get through there are counted for the ToR."""
     graph, places, fault, rows = evidence.site.graph, evidence.places, weighing.fault, weighing.rows
-    own = rows["path"][np.arange(len(rows)), weighing.hops]
+    own = weighing.own_hops
     is_reply = (rows["loss"]["nic"] >= 0) & (own["way"] == UP)
     if fault["node"] < evidence.site.fabric.first_tor or fault["port"] != NONE or fault["pattern"] != RANDOM:
         return 0.0, 0.0
@@ -24,8 +23,7 @@ def loss_in_view(evidence: Evidence, weighing: Weighing) -> tuple[float, float]:
     sound = ports[evidence.known.faults["rate"][graph.peer[ports]] < max(LOUD, WIDE_MARGIN * fault["rate"])]
     if len(sound) in (0, len(ports)):
         return 0.0, 0.0
-    is_like = [not cell & PINNED and is_hit.py_func(fault, cell) for cell in range(places.total.shape[1])]
-    probed = places.total[places.of_port[sound, 0] + LEAVING][:, is_like, PROBES].sum()
+    probed = places.total[places.of_port[sound, 0] + LEAVING][:, cells_hit(places, fault, pinned=False), PROBES].sum()
     shares = weighing.shares * (is_reply & np.isin(own["ports"][:, LEAVING], sound))
     rate = min(rows["loss"]["probes"] @ shares / max(probed, ENOUGH), fault["rate"] * len(ports) / len(sound))
     return float(rate), float(rows["loss"]["events"] @ shares)

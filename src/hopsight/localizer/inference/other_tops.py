@@ -18,8 +18,7 @@ def are_lost_at_every_top(evidence: Evidence, weighing: Weighing, now: float) ->
     is_so = np.zeros(len(weighing.rows), bool)
     if site.graph.level[fault["node"]] != 0:
         return is_so
-    since, logged = weighing.rows["at"].min() - RECENT_S / 2, evidence.log.since(0)
-    logged = logged[np.searchsorted(logged["at"], since) :]
+    logged = evidence.log.after(since := weighing.rows["at"].min() - RECENT_S / 2)
     logged = logged[(logged["loss"]["flags"] & UNMARKED == 0) & (logged["explained"] < BACKGROUND)]
     for stage in (ENTERING, LEAVING):
         is_there, tops = _top_at(weighing.rows, stage) == fault["node"], _top_at(logged, stage)

@@ -5,7 +5,7 @@ import numpy as np
 from hopsight.cluster.messages import SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
+from hopsight.localizer.evidence.losses import EATEN, SHOWN, hops_at, last_hops, next_hops, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_PORT, LEAVING
 from hopsight.localizer.experiment.findings import Findings
@@ -15,15 +15,7 @@ from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.second_visits import echoes_of
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import (
-    DEAD_ODDS,
-    ENOUGH,
-    LARGE_SHARE,
-    LEAST_EVENTS,
-    RECENT_S,
-    SURE,
-    WIDE_MARGIN,
-)
+from hopsight.localizer.tuning import DEAD_ODDS, ENOUGH, LARGE_SHARE, LEAST_EVENTS, RECENT_S, SURE, WIDE_MARGIN
 from hopsight.topology.graph import ACROSS, DOWN, NONE, ports_of, side_of
 
 
@@ -33,7 +25,7 @@ def may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
     graph, rows, fault = evidence.site.graph, weighing.rows, weighing.fault
     if fault["pattern"] != OUTAGE:
         return False
-    ports = rows["path"]["ports"][np.arange(len(rows)), weighing.hops - (fault["mode"] == EATEN), LEAVING]
+    ports = hops_at(rows, weighing.hops - (fault["mode"] == EATEN))["ports"][:, LEAVING]
     were_up = evidence.links.steady.were_up(ports, rows["sent_by"]) & (ports != NONE)
     if np.average(were_up, weights=rows["loss"]["events"] * weighing.shares) > 1 / 2:
         return False
@@ -42,13 +34,12 @@ def may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
     ports = np.flatnonzero(by_port > by_port.max() / (2 if is_on_one else LEAST_EVENTS**2)) - 1
     if NONE in ports or NONE in graph.far_port[ports]:
         return False
-    logged = evidence.log.since(0)
-    logged = logged[np.searchsorted(logged["at"], rows["at"][0]) :]
-    losses, last = logged["loss"], logged["path"][np.arange(len(logged)), logged["seen_at"]]
+    logged = evidence.log.after(rows["at"][0])
+    losses, last = logged["loss"], last_hops(logged)
     is_whole, left_by = losses["together"] == losses["arrived"], last["ports"][:, LEAVING]
     at_tor = is_whole & (losses["nic"] >= 0) & (last["node"] >= evidence.site.fabric.first_tor)
     at_tor &= np.isin(last["node"], graph.peer[ports])
-    is_across = rows["path"]["way"][np.arange(len(rows)), weighing.hops] == ACROSS
+    is_across = weighing.own_hops["way"] == ACROSS
     if is_on_one and fault["events"] > ENOUGH and is_across[weighing.shares > SURE].all():
         # No routed probe turns there. But a link that flaps would also take the loopbacks that come down to it.
         is_down = is_whole & (losses["nic"] < 0) & (last["way"] == DOWN) & np.isin(left_by, ports)
@@ -93,13 +84,10 @@ def is_an_outage(evidence: Evidence, weighing: Weighing) -> bool:
     fault, rows = weighing.fault, take(weighing.rows, np.flatnonzero(weighing.shares > SURE))
     if fault["pattern"] != OUTAGE or fault["rate"] > LARGE_SHARE:
         return False
-    logged = evidence.log.since(0)
-    logged = logged[np.searchsorted(logged["at"], rows["at"][0]) :]
-    losses, every, nodes = logged["loss"], np.arange(len(logged)), logged["path"]["node"]
-    is_there = np.isin(nodes[every, logged["seen_at"]], rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]])
+    logged = evidence.log.after(rows["at"][0])
+    losses, is_there = logged["loss"], np.isin(last_hops(logged)["node"], last_hops(rows)["node"])
     if fault["mode"] == EATEN:
-        ahead = nodes[every, np.minimum(logged["seen_at"] + 1, logged["hops"] - 1)]
-        is_there &= (losses["nic"] < 0) | (ahead == NONE) | (ahead == fault["node"])
+        is_there &= (losses["nic"] < 0) | np.isin(next_hops(logged)["node"], (NONE, fault["node"]))
     whole, tails, routed = (
         np.count_nonzero(is_there & ((losses["nic"] < 0) == is_looped) & (losses["flags"] & shape > 0))
         for is_looped, shape in ((True, WHOLE_RUN), (True, TAIL), (False, WHOLE_RUN))
@@ -147,8 +135,7 @@ def were_bound_for_the_dead(evidence: Evidence, weighing: Weighing) -> np.ndarra
         return np.asarray(rows["sent_by"] < evidence.lifeless_at[graph.peer[fault["port"]]] + RECENT_S)
     if fault["mode"] != SHOWN:
         return np.zeros(len(rows), bool)
-    every, sent_by = np.arange(len(rows)), rows["sent_by"]
-    ahead = rows["path"][every, np.minimum(weighing.hops + 1, rows["hops"] - 1)]
+    sent_by, ahead = rows["sent_by"], hops_at(rows, weighing.hops + 1)
     peers, into = ahead["node"], graph.peer[evidence.links.having(State.dead)]
     was_dead = sent_by < evidence.lifeless_at[peers] + RECENT_S
     was_dead |= np.isin(peers, into) & (evidence.mirrors.passed_at[peers] < sent_by)  # its other links may be untried

@@ -6,9 +6,9 @@ import math
 
 import numpy as np
 
-from hopsight.cluster.messages import LARGE, PINNED, SCATTERED
+from hopsight.cluster.messages import LARGE, SCATTERED
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.losses import EATEN, has_many_left
+from hopsight.localizer.evidence.losses import EATEN, has_many_left, hops_at, last_hops, next_hops
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LOSSY_SHARE
 from hopsight.localizer.evidence.places import LEAVING, PROBES, RUNS, WAY
 from hopsight.localizer.inference.weigh import Weighing
@@ -25,7 +25,7 @@ def may_have_gone_elsewhere(
     peers = graph.peer[ports_of(graph, node, side)]
     if not len(peers) or peers.max() >= len(evidence.site.fabric):
         return False
-    tors = np.unique(rows["path"]["node"][np.arange(len(rows)), rows["loss"]["outward_hops"]]) if side == LOWER else ()
+    tors = np.unique(hops_at(rows, rows["loss"]["outward_hops"])["node"]) if side == LOWER else ()
     if not all(is_above.py_func(graph, evidence.links.ancestors, node, tor) for tor in tors):
         return True  # no listed way leads from it to that rack
     # The rest of a long run shows where it went, even if the mirror there misses most of its copies. The switch's
@@ -55,12 +55,8 @@ def _goes_on_unseen(evidence: Evidence, hop: np.void, now: float) -> bool:
 
 def _lost_unseen(evidence: Evidence, hop: np.void, unit: str, now: float) -> np.ndarray:
     """For each node, fading: the routed losses that were last seen on that hop's way through it, with no next hop."""
-    logged = evidence.log.since(0)
-    logged = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
-    last, ahead = (
-        logged["path"][np.arange(len(logged)), np.minimum(logged["seen_at"] + step, logged["hops"] - 1)]
-        for step in (0, 1)
-    )
+    logged = evidence.log.after(now - SILENT_S)
+    last, ahead = last_hops(logged), next_hops(logged)
     is_like = (last["way"] == hop["way"]) & (ahead["node"] < 0) & (logged["loss"]["nic"] >= 0)
     lately = logged["loss"][unit] * np.exp((logged["at"] - now) / RECENT_S)
     return np.bincount(last["node"][is_like], lately[is_like], evidence.site.nodes)
@@ -83,8 +79,7 @@ def _do_all_lose_alike(evidence: Evidence, hop: np.void, nodes: np.ndarray, now:
     """Those that lead to the same switches as the hop's own. Whole runs leave no other sign."""
     places, nodes = evidence.places, np.unique(nodes)
     lost = _lost_unseen(evidence, hop, "probes", now)[nodes]
-    is_routed = np.arange(places.total.shape[1]) & PINNED == 0
-    probed = RECENT_S * places.rates(places.first[nodes] + WAY + hop["way"], now)[:, is_routed, PROBES].sum(axis=1)
+    probed = RECENT_S * places.summed_rates(places.first[nodes] + WAY + hop["way"], PROBES, now, pinned=False)
     shares, is_own = lost / probed.clip(1), nodes == hop["node"]
     is_told = ~is_own & (probed * shares[is_own].sum() > 1)
     if not (is_told.any() and (WIDE_MARGIN**2 * shares[is_told] > shares[is_own].sum()).all()):
@@ -97,7 +92,6 @@ def _keeps_to_listed_links(evidence: Evidence, tor: int, now: float) -> bool:
     """One more leaf would get its share of that ToR's replies, whether it then lost them or not. So there is none if
     all but half of such a share are seen at the listed ones."""
     places, ports = evidence.places, ports_of(evidence.site.graph, tor, UPPER)
-    is_routed = np.arange(places.total.shape[1]) & PINNED == 0
-    rates = places.rates(np.append(places.first[tor] + WAY + UP, places.of_port[ports, 0] + LEAVING), now)
-    every, *listed = RECENT_S * rates[:, is_routed, RUNS].sum(axis=1)
+    counted = np.append(places.first[tor] + WAY + UP, places.of_port[ports, 0] + LEAVING)
+    every, *listed = RECENT_S * places.summed_rates(counted, RUNS, now, pinned=False)
     return bool(len(ports) > 1 and every - sum(listed) + ENOUGH < every / (len(ports) + 1) / 2)
