@@ -22,7 +22,7 @@ class Watch:
     def __init__(self, site: Site, now: float) -> None:
         self._site, self.evidence = site, Evidence(site, now)
         self.screen, self.bounds = Screen(self.evidence, now), LossBounds(self.evidence, now)
-        self.trials = Trials(self.evidence, self.screen)
+        self.trials = Trials(self.evidence, self.screen, self.bounds)
         self.dispatcher = Dispatcher(self.evidence, self.screen, self.trials, self.bounds)
         self.surveyor = Surveyor(self.evidence, self.bounds, self.trials, now)
         self._reviewed_at, self._period, self._changes = now, 0, (0, 0)

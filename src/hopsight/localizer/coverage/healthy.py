@@ -275,6 +275,14 @@ class LossBounds:
         each = (self._rates[1] - self._rates[0]) * self._probes[periods, 0] + self._gains[periods, 0]
         return self._by_test(each.sum(axis=0))
 
+    def sent_to_rack(self, tor: int, since: float) -> tuple[float, np.ndarray]:
+        """From about then, as far as the window reaches: from exactly when, and its large unmarked probes by class."""
+        periods = np.arange(max(int(since / RECENT_S), self._period + 1 - self._periods), self._period + 1)
+        probes = self._probes[periods % self._periods, 0, tor, DOWN].sum(axis=0)
+        return (self._period + 1 - len(periods)) * RECENT_S, probes + self._evidence.baselines.counts[
+            tor, DOWN, :, LARGE
+        ]
+
     def expiring(self) -> np.ndarray:
         """By switch, class and test: the odds from unmarked probes that will leave the window in the next second."""
         return self._unmarked_odds(self._periods - 1 - NEWEST)

@@ -9,6 +9,7 @@ import numpy as np
 
 from hopsight.base.records import Wait
 from hopsight.cluster.messages import LARGE, PINNED
+from hopsight.localizer.coverage.healthy import LossBounds
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.members import has_bundle
@@ -36,6 +37,7 @@ from hopsight.localizer.search.leads import (
     is_taken_on_way_home,
     needs_far_end,
 )
+from hopsight.localizer.search.rack_loss import with_rack_loss
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
 from hopsight.localizer.search.sighted import Sighted
 from hopsight.localizer.search.stopping import (
@@ -86,8 +88,8 @@ def _areas(evidence: Evidence) -> list[int]:
 
 
 class Trials(dict[int, Trial]):
-    def __init__(self, evidence: Evidence, screen: Screen) -> None:
-        self._evidence, self._screen, self._site = evidence, screen, evidence.site
+    def __init__(self, evidence: Evidence, screen: Screen, bounds: LossBounds) -> None:
+        self._evidence, self._screen, self._bounds, self._site = evidence, screen, bounds, evidence.site
         self._cleared_at = np.full((self._site.nodes, len(SOUGHT)), -np.inf)
         self.doubted_at = np.full(self._site.nodes, -np.inf)  # when it last had losses that may be its own
         self.quietly_lost_at = self.doubted_at.copy()  # the same for so few that they can be due only a warning
@@ -375,7 +377,8 @@ class Trials(dict[int, Trial]):
         if trial.stage is Stage.lingering or (trial.stage is Stage.quiet and weighing.fault["rate"] > SOUGHT[LOUDER]):
             trial.move(Stage.suspect, now)
         self._note_suspected(trial, weighing.fault["rate"] * (trial.fault is None and trial.stage is not Stage.quiet))
-        verdict = Wait.link if isinstance(found := check(evidence, weighing, now), Proof) and may_be_links else found
+        if isinstance(verdict := check(evidence, weighing, now), Proof):
+            verdict = Wait.link if may_be_links else with_rack_loss(evidence, self._bounds, trial, weighing, verdict)
         self.following.take_verdict(trial, weighing, verdict, rows, work, now)
 
     def _shows_policer(self, weighing: Weighing) -> bool:
