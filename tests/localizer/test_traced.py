@@ -15,7 +15,8 @@ def test_none_leads_to_a_rack_that_loses_far_more_than_the_others(site: Site) ->
     losses = np.zeros(len(tors), LOSS)
     losses["flags"], losses["hops"], losses["outward_hops"] = UNMARKED, 8, 4
     for number, (loss, tor) in enumerate(zip(losses, tors, strict=True)):
-        down = [fabric.number[name] for name in ("border-0", f"spine-0-{number % 2}", "leaf-0-0", tor)]
+        plane = int(number < 10)
+        down = [fabric.number[name] for name in ("border-0", f"spine-{plane}-{number % 2}", f"leaf-0-{plane}", tor)]
         loss["path"][:8], loss["nic"] = down + down[::-1], fabric.rack_start[down[-1] - fabric.first_tor] + number % 2
     traced.add(losses, losses, 10.0)
     flows = traced.through(fabric.number["leaf-0-0"], Aim(DOWN, 0))

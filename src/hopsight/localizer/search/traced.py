@@ -70,10 +70,12 @@ class TracedFlows:
         return tuple(flows.items()) if len(flows) >= LEAST_FLOWS else ()
 
     def _are_to_lossy_racks(self, slots: np.ndarray) -> np.ndarray:
-        """For each of those flows: whether its rack has lately lost far more than theirs usually have. Such racks give
+        """For each of those flows: whether its rack has lately lost far more other flows than is usual. Such racks give
         most of the flows, and more probes there would take the few copies that their own trials need."""
-        lately = np.bincount(self._tor, self._traced_at > self._chosen_at - SILENT_S)
-        usual = np.median(lately[np.unique(self._tor[slots])]) if len(slots) else 0
+        is_recent = self._traced_at > self._chosen_at - SILENT_S
+        is_recent[slots] = False
+        lately = np.bincount(self._tor, is_recent)
+        usual = np.median(lately[np.bincount(self._tor) > 0])
         return np.asarray(lately[self._tor[slots]] >= LEAST_EVENTS - 1 + 2 * usual)
 
 
