@@ -89,3 +89,17 @@ def test_outages_of_replies_at_one_leaf_are_not_put_on_its_tors() -> None:
 def test_a_dead_spine_is_paged() -> None:
     record = run(13, {"at": 3, "kind": "switch_down", "switch": "spine-2-1"}, until_paged=True)
     assert [alert.switch for alert in record.firing] == ["spine-2-1"]
+
+
+def test_a_tors_page_needs_no_more_marked_losses_than_its_proof() -> None:
+    """Its mirror leaves each about three a second, and a proof takes about nine. Its rack's other losses do the rest."""
+    faults = [
+        {"at": 3, "kind": "loss", "switch": f"tor-{n % 3}-{n}", "rate": 0.001, "direction": "up"} for n in range(6)
+    ]
+    record = run(13, POLICED | {"switch": "tor-*", "per_second": 10_000, "burst": 1000}, *faults)
+    assert [alert.severity for alert in record.firing] == ["critical"] * len(faults)
+
+
+def test_what_never_pages_does_not_though_its_rack_loses_that_both_ways() -> None:
+    faults = [{"at": 1, "kind": "loss", "switch": f"tor-{n % 3}-{n}", "rate": 0.0002} for n in range(4)]
+    assert {alert.severity for alert in run(16, POLICED, *faults).claims} == {"warning"}
