@@ -92,7 +92,7 @@ def test_a_dead_spine_is_paged() -> None:
 
 
 def test_a_tors_page_needs_no_more_marked_losses_than_its_proof() -> None:
-    """Its mirror leaves each about three a second, and a proof takes about nine. Its rack's other losses do the rest."""
+    """Its mirror leaves each about three a second. The unmarked probes that its rack loses do the rest."""
     faults = [
         {"at": 3, "kind": "loss", "switch": f"tor-{n % 3}-{n}", "rate": 0.001, "direction": "up"} for n in range(6)
     ]
