@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (95)
+## Open, or partly fixed (94)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -25,7 +25,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
 | [FULL1](FULL1.md) | At full size a few faults are paged late, and a full machine reads partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
 | [HID4](HID4.md) | An alert for one link leaves out a second fault of its switch (partly fixed) | wrong answer | `lab/sim/test_beneath_an_alert.py` |
-| [HOUR2](HOUR2.md) | Without a quorum, `GET /query` crashes its worker | other | none yet |
 | [HOUR3](HOUR3.md) | Loss of 0.01% does not always get its warning in a minute (partly fixed) | late or missed | `localizer/test_slow_count.py`, `lab/sim/test_slow_count.py` |
 | [HOUR4](HOUR4.md) | An api node's memory was still growing after an hour | other | none yet |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
@@ -101,11 +100,12 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (936)
+## Fixed (937)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
 | [EVID1](EVID1.md) | An update for a lossy leaf can list probes that another switch dropped | wrong answer | `lab/sim/test_on_some_seeds.py` |
+| [HOUR2](HOUR2.md) | Without a quorum, `GET /query` crashes its worker | other | `api/test_sql.py` |
 | [TWIN3](TWIN3.md) | Without IP-in-IP, a right alert beside a silent mirror can gain a wrong detail | wrong answer | `lab/sim/test_no_ip_in_ip.py` |
 | [A1](A1.md) | One slow reply stops a prober finding losses for good, and the switch reads healthy | wrong answer | `lab/sim/test_after_a_stall.py`, `prober/test_patience.py` |
 | [A2](A2.md) | Probes that were only delayed raise a critical alert | wrong answer | `lab/sim/test_deep_queues.py` |

@@ -9,7 +9,6 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
-import pyarrow as pa
 import pytest
 
 from hopsight.api import fabrics
@@ -34,12 +33,12 @@ def test_trace_and_query_read_a_plan_as_its_release_did(name: str, tmp_path: Pat
     monkeypatch.setattr(Targets, "_stored", lambda *_: stored)
     monkeypatch.setattr(fabrics, "ArchiveIndex", lambda *_: None)
     monkeypatch.setattr(fabrics.Fabrics, "_read_archived", lambda *_: None)
-    plan = Plan.decode(encoded := bytes.fromhex(sample["plan"]))
+    plan = Plan.decode(bytes.fromhex(sample["plan"]))
 
     fabric = fabrics.Fabrics(config, None, SimpleNamespace(fabric=load_fabric(config.topology))).past(plan.topology)
     assert fabric and fabric.fingerprint == plan.topology
     probes = plan.probes(routing_of(fabric), indexes := np.arange(plan.count))
     nodes = fabric.names + fabric.prober_names
     assert [[nodes[hop] for hop in probe["route"][: probe["hops"]]] for probe in probes] == sample["routes"]
-    targets = Targets(config).of(pa.chunked_array([[encoded] * plan.count]), pa.chunked_array([indexes]))
-    assert targets.field("host").to_pylist() == sample["hosts"]
+    targets = Targets(config).of([(plan, indexes)], ["host"])
+    assert targets["host"].to_pylist() == sample["hosts"]

@@ -7,18 +7,19 @@ import itertools
 import re
 from collections.abc import Generator, Iterable
 from contextlib import ExitStack
+from functools import partial
 from importlib.resources import files
 from typing import Any
 
 import duckdb
 import pyarrow as pa
-from duckdb.func import PythonUDFType
 
+from hopsight.api import probe_rows
 from hopsight.api.alert_rows import feed_table
-from hopsight.api.targets import SQL_TYPE, Targets
+from hopsight.api.targets import Targets
 from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
-from hopsight.base.records import AlertEvent
+from hopsight.base.records import AlertEvent, Outcome
 from hopsight.ledger.alerts.forgotten import unlisted_events
 from hopsight.ledger.archive.files import ArchiveUnavailable, Hole
 from hopsight.ledger.archive.parquet import SCHEMA
@@ -27,6 +28,7 @@ from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.topologies import NOT_STORED
 
 ROWS_PER_BATCH = 8192
+THREADS = 4  # measured: one thread spells out the probes, and each further one that takes them costs 30 MB
 CONFINED = {
     "memory_limit": "'1GB'",
     "threads": "2",
@@ -41,7 +43,7 @@ OTHERS_FILES = (
     "and no other cluster uses the archive, run `hopsight adopt-archive`"
 )
 _NAMES_ALERTS = re.compile(r"\b(alerts|alert_events|evidence)\b", re.IGNORECASE)
-_NAMES_OUTCOMES = re.compile(r"\b(batches|outcomes|unanswered|_seals|_listed|_unlisted|_probes)\b", re.IGNORECASE)
+_NAMES_OUTCOMES = re.compile(r"\b(batches|_?outcomes|_?unanswered|_seals)\b", re.IGNORECASE)
 
 
 class Query:
@@ -133,12 +135,11 @@ def _confine(database: duckdb.DuckDBPyConnection, sql: str) -> None:
 
 
 def _open(targets: Targets, feed: pa.Table, scan: Scan | None) -> duckdb.DuckDBPyConnection:
-    def target(plans: pa.ChunkedArray, indexes: pa.ChunkedArray) -> pa.Array:
-        return targets.of(plans, indexes)
-
-    database = duckdb.connect(config={"autoinstall_known_extensions": False})
+    database = duckdb.connect(config={"autoinstall_known_extensions": False, "threads": THREADS})
     database.register("_seals", scan.table if scan else SCHEMA.empty_table())
+    for name, least in (("_outcomes", Outcome.answered), ("_unanswered", Outcome.host_timeout)):
+        decode = partial(probe_rows.probes_in, targets, least)
+        database.register(name, scan.table_as(probe_rows.SCHEMA, decode) if scan else probe_rows.SCHEMA.empty_table())
     database.register("_feed", feed)
-    database.create_function("_target", target, ["BLOB", "BIGINT"], SQL_TYPE, type=PythonUDFType.ARROW)
     database.execute(files(__package__).joinpath("views.sql").read_text())
     return database

@@ -9,6 +9,7 @@ from typing import Any
 from pydantic import BaseModel, Field
 
 LARGEST_EXACT = 2**53  # to a reader that takes every number for a double
+NO_LEDGER = 3  # the exit code of a worker that needed the ledger, and could not reach it
 QUERY_S, MOST_ROWS, MOST_BYTES = 60, 10_000, 8 << 20  # chosen: for a query through the API
 
 

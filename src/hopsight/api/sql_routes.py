@@ -10,7 +10,7 @@ from fastapi import APIRouter, HTTPException, Query, Response
 
 from hopsight.api.readers.turns import QUERIES
 from hopsight.api.routes import Node, problems
-from hopsight.api.sql_answers import QUERY_S, QueryAnswer
+from hopsight.api.sql_answers import NO_LEDGER, QUERY_S, QueryAnswer
 from hopsight.api.workers import TooMuchMemory, within_memory
 from hopsight.base.config import HOME_VARIABLE
 
@@ -36,8 +36,8 @@ def query(
     code, output = run_within(MOST_MEMORY, command, sql)
     if code == -signal.SIGALRM:
         raise HTTPException(400, f"query: it took over {QUERY_S} s; bound `archived_at`, or run it beside the archive")
-    if code == 2:
-        raise HTTPException(400, output.decode(errors="replace").strip())
+    if code in (2, NO_LEDGER):
+        raise HTTPException(503 if code == NO_LEDGER else 400, output.decode(errors="replace").strip())
     if code:
         raise HTTPException(503, "the query could not run; this api node's log has the cause")
     return Response(output, media_type="application/json")

@@ -8,12 +8,12 @@ from contextlib import closing
 from pathlib import Path
 
 from hopsight.api.sql import Query
-from hopsight.api.sql_answers import MOST_BYTES, MOST_ROWS, QUERY_S, as_json
+from hopsight.api.sql_answers import MOST_BYTES, MOST_ROWS, NO_LEDGER, QUERY_S, as_json
 from hopsight.base.config import Config, load_config
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import AlertEvent
 from hopsight.ledger.archive.files import Hole
-from hopsight.ledger.client import Ledger
+from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.history import History
 
 
@@ -52,3 +52,6 @@ if __name__ == "__main__":
     except BadInput as error:
         print(error)
         sys.exit(2)
+    except LedgerUnavailable as error:
+        print(error)
+        sys.exit(NO_LEDGER)

@@ -37,6 +37,7 @@ from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.true_paths import TruePaths
 from hopsight.localizer.tuning import ENOUGH
 from hopsight.localizer.watch import Watch
+from hopsight.plan.destinations import destinations
 from hopsight.plan.rounds import NICS, Avoided, Plan, segment
 from hopsight.plan.site import Site
 from hopsight.prober.baseline import BaselinePlanner
@@ -239,6 +240,7 @@ def warm_up_lookups() -> None:
     """What an API node needs to say where a probe went, and what its bytes were."""
     warm_up_changes()
     PLAN.probes((site := rehearsal_site()).routing, np.arange(PROBES))
+    destinations(PLAN, site.fabric, site.routing, np.arange(PROBES))
     Writer(site, 0).packet_as_sent(PLAN, 0)
 
 

@@ -57,7 +57,13 @@ def _checksum(name: str, data: bytes | bytearray) -> tuple[slice, bytes]:
     return place, digest.hexdigest().encode()
 
 
-def seals_from(data: bytes, row: int) -> Iterator[Seal]:
+def time_of(data: pa.Buffer) -> pa.Scalar | None:
+    """Its `archived_at`, which is the same in every row. None if it has no rows."""
+    times = pq.ParquetFile(pa.BufferReader(data)).read(["archived_at"], use_threads=False)["archived_at"]
+    return times[0] if len(times) else None
+
+
+def seals_from(data: bytes | pa.Buffer, row: int) -> Iterator[Seal]:
     """To the file's end, decoded as they are asked for."""
     file = pq.ParquetFile(pa.BufferReader(data))
     first_group, skipped = divmod(row, SEALS_PER_ROW_GROUP)

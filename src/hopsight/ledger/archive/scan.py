@@ -8,6 +8,7 @@ import time
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 
 from hopsight.base.config import Config
@@ -17,7 +18,7 @@ from hopsight.ledger.archive import clock, owners
 from hopsight.ledger.archive.files import SECONDS_PER_DAY, Archive, ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.archive.index import ArchiveIndex, Expired
 from hopsight.ledger.archive.parquet import SCHEMA
-from hopsight.ledger.archive.table import table_of
+from hopsight.ledger.archive.table import Decoder, seals_in, table_of
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 
 CLOCKS_APART_S = 60.0  # chosen: those of the api nodes, which date the files
@@ -71,7 +72,12 @@ class Scan:
         expired_before = time.time() - self._retention_days * SECONDS_PER_DAY
         days = {folder: day for folder in unlistable if (day := _day_of(folder))[1] > expired_before}
         spans = {s.file: (int(s.archived_at), int(s.archived_at) + 1) for s in ordered} | days
-        self.table = stack.enter_context(table_of(spans, self._open))
+        self._spans, self._stack = spans, stack
+        self.table = self.table_as(SCHEMA, seals_in)
+
+    def table_as(self, schema: pa.Schema, decode: Decoder) -> ds.Dataset:
+        """The same files, as other rows than their seals."""
+        return self._stack.enter_context(table_of(self._spans, self._open, schema, decode))
 
     def _is_kept(self, segment: Segment) -> bool:
         """An unlisted file has only the wall clock's time in its name, and the archive's clock may be far behind."""
