@@ -446,3 +446,11 @@ By someone who wrote none of them. What this reader then changed only adds deman
 The tests of TWIN2, TWIN3, FLEET1's drill and GAP1 were marked as expected failures for a time. That was undone, since each had passed before: they fail the suite until their bugs are mended.
 
 Two tests of `test_no_tunnels` asked that ToRs read `healthy` where no switch ends IP-in-IP. [That was wrong](no-tunnels.md#what-was-tried-and-dropped), and on the same runs they now ask that every switch reads `partial`.
+
+## Imports of labels, and queries
+
+| test | change | as strict? |
+| --- | --- | --- |
+| `test_repair_desk`, an import that is cut short | it also demands that no label was changed | stricter |
+| `test_largest_requests` | it has usual values for the new route's fields | yes |
+| `test_stored_plans` | it gives `Targets.of` the plan once, and not once for each probe. The assertion is the same | yes |

@@ -23,6 +23,7 @@ USUAL = {
     **dict.fromkeys(("switch", "part", "q"), "border-0"),
     **{"hosts": ["*"], "parts": ["border-0"], "by": "ada", "action": "exclude", "sql": "nothing", "fields": {}},
     **{"name": "team=a", "id": "a", "seq": 1, "probe_id": 2**60 + 1, "index": 1},
+    **{"import_id": "an-import", "keys": ["team"], "labels": 0},
 }
 NUMBERS = 0, 1, 10**7, 2**64
 TEXTS = "*", "*:*", "border-0", "pod-0", "x[0-99999]" + "x" * 480, "t[0-249999]", "20000d", "7d", "x" * 60_000

@@ -9,7 +9,7 @@ from hopsight.api.repair.verify_plan import id_at
 from hopsight.api.retention import Retention
 from hopsight.api.tracker import Tracker
 from hopsight.base.records import Coverage, Tally
-from hopsight.base.repairs import Label, Verification
+from hopsight.base.repairs import Label, LabelImport, Verification
 from hopsight.ledger import ages, keys
 from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.clock import ArchiveClock
@@ -99,6 +99,24 @@ def test_a_removed_labels_hosts_are_kept_for_as_long_as_the_timeline(node):
     assert [change.lost for change in node.labels.histories(["job=1"])["job=1"].changes] == [("a", "b")]
     node.run_for(days=0.3)
     assert node.names(keys.LABEL_CHANGE) == []
+
+
+def test_they_are_kept_while_the_timelines_last_hour_is(node):
+    for hosts in (("a", "b"), ()):
+        assert node.labels.write(Label(name="job=1", hosts=hosts, by="me", at=1), node.stores.ledger.revision())
+    node.write_one_of_each(time.time())
+    node.run_for(days=7.04)
+    assert node.names(keys.TIMELINE) and node.names(keys.LABEL_CHANGE)
+
+
+def test_an_import_that_was_given_up_leaves_nothing_and_can_no_longer_be_committed(node):
+    node.labels.stage(Label(name="team=a", hosts=("a",), by="me", at=1), "given-up")
+    node.run_for(days=0.1)
+    node.labels.stage(Label(name="team=b", hosts=("b",), by="me", at=1), "given-up")
+    record = LabelImport(id="given-up", keys={"team"}, by="me", at=1)
+    assert not node.labels.commit_import(record, 2, node.stores.ledger.revision())
+    node.run_for(days=0.1)
+    assert not (node.names(keys.LABEL_STAGED) or node.labels.read())
 
 
 def test_a_curve_goes_after_its_retention_unless_its_alert_is_open(node):

@@ -14,7 +14,7 @@ from hopsight.ledger.archive.files import SECONDS_PER_DAY
 from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable
 from hopsight.ledger.repairs import verifications
 from hopsight.ledger.repairs.labels import REMOVED_KEPT_S, LabelStore
-from hopsight.ledger.repairs.timeline import TimelineStore
+from hopsight.ledger.repairs.timeline import LONGEST_OVERSTAY_S, TimelineStore
 from hopsight.ledger.repairs.works import forget_old_works
 
 log = structlog.get_logger()
@@ -39,7 +39,7 @@ class Retention:
         ages.leave_mark(self._etcd)
         TimelineStore(self._etcd).expire(self._kept_s)
         verifications.expire(self._etcd, self._kept_s)
-        self._labels.expire(self._kept_s)
+        self._labels.expire(self._kept_s + LONGEST_OVERSTAY_S)
         self._tracker.curves.expire(self._etcd, self._tracker.confirmed_alerts().open, self._kept_s)
         forget_old_works(self._etcd)
         expire_labels(self._etcd, self._tracker.confirmed_alerts().open, self._kept_s)

@@ -17,10 +17,16 @@ class Label(Signed, frozen=True):
     name: str = Field(description="KEY=VALUE")
     hosts: tuple[str, ...] = Field(description="none once it has been removed")
     began: float | None = Field(None, description="when it was first given, if it has been set again since")
+    imported_in: int | None = Field(None, description="the ledger's revision, if an import gave it these hosts")
 
     @property
     def start(self) -> float:
         return self.at if self.began is None else self.began
+
+
+class LabelImport(Signed, frozen=True):
+    id: str
+    keys: frozenset[str] = Field(description="it replaces all labels that have one of these")
 
 
 class LabelChange(BaseModel, frozen=True):

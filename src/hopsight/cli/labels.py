@@ -2,6 +2,8 @@
 
 import os
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -19,7 +21,8 @@ if TYPE_CHECKING:
 
 app = typer.Typer(help="Give hosts labels such as team=search or job=4711.", no_args_is_help=True)
 
-UNFINISHED = "The import is unfinished: a host that it moves may have its old label, both or neither. Run it again."
+UNFINISHED = "The import is unfinished, so no label was changed. Run it again."
+IN_DOUBT = "The import was not confirmed: either all of its labels were changed, or none. Run it again."
 
 Name = Annotated[str, typer.Argument(metavar="KEY=VALUE")]
 AllowRemovals = Annotated[
@@ -117,14 +120,15 @@ def _replace(
     apis: list[str] | None,
     config_file: Path,
 ) -> None:
-    """Nothing is changed until all the names have been matched."""
+    """All of the labels change at once, or none does."""
     from hopsight.api.client import Missing
     from hopsight.api.repair.client import RepairClient
-    from hopsight.api.repair.schema import ImportRequest, LabelRequest
+    from hopsight.api.repair.schema import ImportCommit, ImportRequest, LabelRequest
     from hopsight.api.wording import listed
 
     if not (wanted := {name: hosts for name, hosts in labels.items() if name.partition("=")[2]}):
         raise BadInput("no host has a value for any key, so nothing was changed")
+    commit = validate({"keys": [*dict.fromkeys(keys)], "labels": 0, "by": login_name()}, ImportCommit, "labels")
     with connect(apis, config_file) as client:
         repairs, names = RepairClient(client), [*dict.fromkeys(host for hosts in labels.values() for host in hosts)]
         found = repairs.match_import(validate({"hosts": names, "keys": keys}, ImportRequest, "labels"))
@@ -135,17 +139,31 @@ def _replace(
                 f"nothing was changed: {listed(found.left_out)} would lose labels, and may be meant by a name that "
                 f"matches no host: {listed(found.unmatched)}. Correct the names, or give --allow-removals"
             )
-        try:
+        import_id, as_of = repairs.begin_import()
+        gone = [old.name for old in repairs.labels() if old.name.partition("=")[0] in keys and old.name not in wanted]
+        staged: list[LabelReport] = []
+        with _noting(UNFINISHED):
             for name, hosts in wanted.items():
                 hosts = [found.meant.get(host, host) for host in hosts]
+                asked = LabelRequest(hosts=hosts, literal=True, by=commit.by, note=note, import_id=import_id)
                 try:
-                    _show(repairs.set_label(name, LabelRequest(hosts=hosts, literal=True, by=login_name(), note=note)))
+                    staged.append(repairs.set_label(name, asked))
                 except Missing as refusal:
                     print(f"{name}: {refusal}", file=sys.stderr)
-            for old in repairs.labels():
-                if old.name.partition("=")[0] in keys and old.name not in wanted:
-                    repairs.remove_label(old.name)
-                    print(f"{old.name}: removed")
-        except BaseException:
-            print(UNFINISHED, file=sys.stderr)
-            raise
+        with _noting(IN_DOUBT):
+            repairs.commit_import(import_id, as_of, commit.model_copy(update={"labels": len(staged)}))
+    for label in staged:
+        _show(label)
+    for name in gone:
+        print(f"{name}: removed")
+
+
+@contextmanager
+def _noting(failure: str) -> Iterator[None]:
+    from hopsight.api.client import Refused
+
+    try:
+        yield
+    except BaseException as error:
+        print(UNFINISHED if isinstance(error, Refused) else failure, file=sys.stderr)
+        raise

@@ -58,6 +58,9 @@ MAINTENANCE_CHANGED = b"hopsight/maintenance-changed/"  # either name -> nothing
 
 LABEL = b"hopsight/label/"  # KEY=VALUE -> Label
 LABEL_CHANGE = b"hopsight/label-change/"  # KEY=VALUE, NUL, a slash and a number -> LabelChange
+LABEL_STAGED = b"hopsight/label-staged/"  # an import's ID, a slash and KEY=VALUE -> Label
+LABEL_IMPORT = b"hopsight/label-import"  # LabelImport, from its commit until it is in the labels' own records
+LABEL_IMPORTED = b"hopsight/label-imported/"  # the ID of each import that was committed lately
 LABELS_CHANGED = b"hopsight/labels-changed"  # a new value at each change
 TIMELINE = b"hopsight/timeline/"  # width/start/fingerprint -> Stretch: see repairs/timeline.py
 TIMELINE_SWITCHES = b"hopsight/timeline-switches/"  # fingerprint -> a hash of each switch's name and wiring

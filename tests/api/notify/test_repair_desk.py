@@ -108,6 +108,14 @@ def test_a_past_job_means_its_own_hosts_and_span_at_any_node(run, nodes):
     run("labels remove job=7")
 
 
+def test_a_past_job_in_a_list_means_its_own_hosts_beside_one_whose_name_looks_like_a_bad_range(run, nodes):
+    since = time.time()
+    for words in ("set job=9 host-0-1-0", "set job=9 host-0-1-1", "set job=a[9-1] host-0-2-0", "remove job=a[9-1]"):
+        assert run(f"labels {words}")[0] == 0
+    assert nodes[1].between(["job=9,host-0-2-1", "job=a[9-1]"], str(since)).hosts == 4
+    run("labels remove job=9")
+
+
 def test_an_inventory_as_a_spreadsheet_saves_it_replaces_the_labels_of_its_keys(run, tmp_path):
     run("labels set owner=old tor-0-0")
     (table := tmp_path / "hosts.csv").write_bytes(
@@ -394,6 +402,7 @@ def test_an_import_that_is_cut_short_says_so_and_can_be_run_again(desk, tmp_path
         patched.setattr(RepairClient, "set_label", only_the_first)
         cut_short = CliRunner().invoke(app, words)
     assert cut_short.exit_code and "The import is unfinished" in cut_short.output
+    assert "crew=" not in CliRunner().invoke(app, ["labels", "list", *words[-2:]]).output
     assert (again := CliRunner().invoke(app, words)).exit_code == 0 and "crew=b: 1 host" in again.output
 
 

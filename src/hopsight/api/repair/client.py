@@ -1,18 +1,20 @@
 """The calls for repairs, on the API's client."""
 
+import secrets
 import time
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
 from urllib.parse import urlencode
 
-from hopsight.api.client import BULK_PATIENCE_S, SLOW_PATH_PATIENCE_S, ApiUnavailable, Client, in_path
+from hopsight.api.client import BULK_PATIENCE_S, MAX_PATIENCE_S, SLOW_PATH_PATIENCE_S, ApiUnavailable, Client, in_path
 from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, WorksReport, WorksRequest
 from hopsight.api.repair.schema import (
     BetweenReport,
     CounterReport,
     DelayTable,
     Impact,
+    ImportCommit,
     ImportReport,
     ImportRequest,
     LabelReport,
@@ -39,15 +41,27 @@ class RepairClient:
         return [*map(LabelReport.model_validate, self._read("/labels"))]
 
     def set_label(self, name: str, asked: LabelRequest) -> LabelReport:
-        as_of = self._as_of("/labels", name=name)
+        as_of = {} if asked.import_id else self._as_of("/labels", name=name)
         reply = self._client.ask(
-            "PUT", f"/labels/{in_path(name)}", SLOW_PATH_PATIENCE_S, params=as_of, json=asked.model_dump()
+            "PUT",
+            f"/labels/{in_path(name)}",
+            SLOW_PATH_PATIENCE_S,
+            params=as_of,
+            json=asked.model_dump(exclude_none=True),
         )
         return LabelReport.model_validate(reply.json())
 
     def match_import(self, asked: ImportRequest) -> ImportReport:
         reply = self._client.ask("PUT", "/labels/dry-run", SLOW_PATH_PATIENCE_S, json=asked.model_dump())
         return ImportReport.model_validate(reply.json())
+
+    def begin_import(self) -> tuple[str, int]:
+        """Its ID, and the `as_of` for its commit."""
+        return secrets.token_hex(8), int(self._as_of("/labels", name="=")["as_of"])
+
+    def commit_import(self, import_id: str, as_of: int, asked: ImportCommit) -> None:
+        request: dict[str, Any] = {"params": {"as_of": as_of}, "json": asked.model_dump()}
+        self._client.ask("PUT", f"/labels/imports/{import_id}", MAX_PATIENCE_S, **request)
 
     def remove_label(self, name: str) -> None:
         self._client.ask(

@@ -79,6 +79,7 @@ class RepairKeeper:
             (self._relapses.watch, 0, FOLLOW_S),
             (self._read_ahead, FOLLOW_S, READ_AHEAD_S),
             (self._read_delays, DELAYS_S, DELAYS_S),
+            (self.label_store.settle_import, SAVE_S, SAVE_S),
             (self.recorder.save, SAVE_S, SAVE_S),
         ):
             how = chore, first_s, every_s

@@ -3,6 +3,7 @@
 import math
 import re
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 from hopsight.api.repair.labels import Labels
@@ -21,11 +22,10 @@ class Spell(NamedTuple):
 def labels_named(known: Labels, entries: Sequence[str]) -> list[str]:
     """All that those entries of `Labels.select` may mean, whether or not they exist now."""
     whole = [entry for entry in entries if re.fullmatch(LABEL_PATTERN, entry)]
-    lists = " ".join(entry for entry in entries if "=" in entry and entry not in known.labels)
-    try:
-        terms = Matcher(MOST_LABELS).expanded(lists)
-    except BadQuestion:  # a label's value may look like a bad range. If it is no label, `select` refuses it
-        terms = []
+    matcher, terms = Matcher(len(known.wiring.fabric.nic_host)), list[str]()
+    for entry in (entry for entry in entries if "=" in entry and entry not in known.labels):
+        with suppress(BadQuestion):  # a label's value may look like a bad range. If it is no label, `select` refuses it
+            terms += matcher.expanded(entry)
     names = [*dict.fromkeys([*whole, *(term for term in terms if re.fullmatch(LABEL_PATTERN, term))])]
     if len(names) > MOST_LABELS:
         raise BadQuestion(f"give at most {MOST_LABELS} labels")
@@ -38,7 +38,8 @@ def spells_of(history: LabelHistory) -> Iterator[Spell]:
     hosts, began = (frozenset(present.hosts), present.start) if present else (frozenset[str](), math.inf)
     for change in reversed(history.changes):
         goes_on = change.began == began
-        yield Spell(change.at if goes_on else began, end, hosts)
+        start = change.at if goes_on else began
+        yield Spell(min(start, end), max(start, end), hosts)  # two api nodes' clocks may have dated them
         hosts = hosts.difference(change.gained).union(change.lost) if goes_on else frozenset(change.lost)
         began, end = change.began, change.at
     yield Spell(-math.inf, end, hosts)

@@ -1,6 +1,7 @@
 """The routes for labels, `between`, an alert's impact and counters, the timeline and delay."""
 
 import time
+from contextlib import suppress
 from itertools import filterfalse
 from typing import Annotated
 
@@ -18,10 +19,12 @@ from hopsight.api.repair.paths import Paths
 from hopsight.api.repair.patterns import BadQuestion
 from hopsight.api.repair.port_counters import ends_of
 from hopsight.api.repair.schema import (
+    IMPORT_ID_PATTERN,
     BetweenReport,
     CounterReport,
     DelayTable,
     Impact,
+    ImportCommit,
     ImportReport,
     ImportRequest,
     LabelReport,
@@ -34,12 +37,13 @@ from hopsight.api.repair.wiring import NotFound
 from hopsight.api.routes import ApiNode, AsOf, Node, problems
 from hopsight.api.schema import AS_OF_HEADER
 from hopsight.api.wording import listed
-from hopsight.base.repairs import LABEL_PATTERN, Label
+from hopsight.base.repairs import LABEL_PATTERN, Label, LabelImport
 from hopsight.ledger.alerts.state import Alert
-from hopsight.ledger.client import Overtaken
+from hopsight.ledger.client import LedgerUnavailable, Overtaken
 from hopsight.ledger.repairs.labels import LabelTooLarge
 
 MOST_UNKNOWN_SHOWN = 20
+SETTLE_S = 1.0  # chosen: well within a client's patience. The rest of a large import is settled after the answer
 Time = Annotated[
     str, Query(max_length=64, description="an age such as 2h, an ISO time (UTC by default) or Unix seconds")
 ]
@@ -62,8 +66,27 @@ def labels(
 @router.put("/labels/dry-run", responses=problems(400, 503))
 def match_import(node: Node, asked: ImportRequest) -> ImportReport:
     """Which hosts an inventory's names mean, and which would lose a label by its import. It changes nothing."""
+    node.repairs.label_store.settle_import(SETTLE_S)  # now, or the next import would take that for a later change
     node.repairs.label_store.read()
     return node.repairs.labels(node.fabric).match_import(_printable(asked.hosts), set(asked.keys))
+
+
+@router.put("/labels/imports/{import_id}", status_code=204, responses=problems(400, 409, 428, 503))
+def commit_import(
+    node: Node,
+    import_id: Annotated[str, Path(pattern=IMPORT_ID_PATTERN)],
+    asked: ImportCommit,
+    caller: Caller,
+    as_of: AsOf,
+) -> None:
+    """Replaces all labels that have those keys by the ones that were set with this `import_id`: all of them at once, or
+    none. Safe to repeat."""
+    store, by = node.repairs.label_store, caller.name if caller else asked.by
+    record = LabelImport(id=import_id, keys=frozenset(asked.keys), by=by, at=time.time())
+    if not store.commit_import(record, asked.labels, node.ledger.revision_at(as_of)):
+        raise Overtaken("a label with one of those keys was changed meanwhile, or the import lacks some of its labels")
+    with suppress(LedgerUnavailable):
+        store.settle_import(SETTLE_S)
 
 
 def _printable(names: list[str]) -> list[str]:
@@ -84,7 +107,7 @@ def set_label(node: Node, name: LabelName, asked: LabelRequest, caller: Caller, 
     label = Label(
         name=name, hosts=tuple(hosts), by=caller.name if caller else asked.by, note=asked.note, at=time.time()
     )
-    _write(node, label, as_of)
+    _write(node, label, as_of, asked.import_id)
     return _label_report(known, label)
 
 
@@ -93,9 +116,11 @@ def remove_label(node: Node, name: LabelName, caller: Caller, as_of: AsOf) -> No
     _write(node, Label(name=name, hosts=(), by=caller.name if caller else "", at=time.time()), as_of)
 
 
-def _write(node: ApiNode, label: Label, as_of: int) -> None:
+def _write(node: ApiNode, label: Label, as_of: int, import_id: str | None = None) -> None:
     try:
-        if not node.repairs.label_store.write(label, node.ledger.revision_at(as_of)):
+        if import_id:
+            node.repairs.label_store.stage(label, import_id)
+        elif not node.repairs.label_store.write(label, node.ledger.revision_at(as_of)):
             raise Overtaken(f"the label {label.name} was changed meanwhile")
     except LabelTooLarge as error:
         raise BadQuestion(str(error)) from error

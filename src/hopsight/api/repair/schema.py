@@ -5,9 +5,11 @@ from typing import Annotated, Literal
 from pydantic import BaseModel, Field, model_validator
 
 from hopsight.api.schema import Signature, Stale
-from hopsight.base.repairs import StandingQueue
+from hopsight.base.repairs import LABEL_PATTERN, StandingQueue
 from hopsight.ledger.repairs.happening import Happening
 
+IMPORT_ID_PATTERN, KEY_PATTERN = r"^[a-zA-Z0-9_-]{8,64}$", LABEL_PATTERN.partition("=")[0] + "$"
+MOST_KEYS = 120  # derived: each is a condition of one commit
 LabelCounts = Annotated[
     dict[str, int], Field(description="how many of the servers have each label, the commonest first")
 ]
@@ -28,6 +30,16 @@ class LabelRequest(_LongRequest, Signature):
         min_length=1, fail_fast=True, description="names, ranges such as gpu[01-64], globs, addresses or ToRs"
     )
     literal: bool = Field(False, description="each is one device's name or address, as an inventory lists them")
+    import_id: str | None = Field(
+        None, pattern=IMPORT_ID_PATTERN, description="it counts only once that import is committed"
+    )
+
+
+class ImportCommit(_LongRequest, Signature):
+    keys: list[Annotated[str, Field(pattern=KEY_PATTERN)]] = Field(
+        min_length=1, max_length=MOST_KEYS, description="every label with one of these is replaced or removed"
+    )
+    labels: int = Field(ge=0, description="how many were set with its ID")
 
 
 class ImportRequest(_LongRequest):

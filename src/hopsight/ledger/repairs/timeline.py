@@ -17,6 +17,7 @@ from hopsight.ledger.repairs.stretch import Stretch
 WIDTHS = 3600, 600, 60
 KEPT_S = {600: 2 * 86_400, 60: 3 * 3600}  # chosen: hours stay for the archive's retention
 EXPIRY_SLACK_S = 600  # chosen: what a reader counts on must not expire by another node's clock
+LONGEST_OVERSTAY_S = 2 * WIDTHS[0] + EXPIRY_SLACK_S  # derived: of an hour's start, past the retention
 READ_AT_ONCE = 12
 KEPT_DECODED = 64  # derived: a day's stretches, which take about 1 MB each at 12,000 switches
 
