@@ -9,7 +9,7 @@ import pytest
 from hopsight.plan.rounds import EVERY_MS, SWITCHES, Plan, segment
 from hopsight.prober.flight import Flights
 from hopsight.prober.outlet import Outlet
-from hopsight.prober.pacer import BusyPacer, Pacer
+from hopsight.prober.pacer import LEAST_FOLLOW_UP, MOST_FOLLOW_UP, SKIMMED, BusyPacer, Pacer
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.sender import WINDOW_SLICES, Sender
 from hopsight.prober.tuning import DEAF_S, SLICE_STEPS
@@ -184,3 +184,19 @@ def test_a_busy_prober_that_is_late_sheds_only_while_it_goes_on_losing_time():
 def test_a_busy_prober_that_is_losing_time_sheds_its_short_zigzags_before_it_must_give_any_up():
     pacer = BusyPacer(lean_pace=0.7)
     assert [pacer.review(0.15, load=1.3) or pacer.pace for _ in range(20)][3:] == pytest.approx([0.675] * 17, abs=0.006)
+
+
+def test_in_a_large_fleet_follow_up_takes_the_time_in_hand_and_gives_it_back_before_the_baseline_is_shed():
+    pacer = BusyPacer(lean_pace=0.96, is_large=True)
+    pacer.is_follow_up_short = True
+    assert [pacer.review(0.0, load=0.5) or pacer.follow_up_share for _ in range(10)][-1] == MOST_FOLLOW_UP
+    steps = [pacer.review(0.3, load=1.3) or (pacer.follow_up_share, pacer.pace) for _ in range(10)]
+    assert all(share == LEAST_FOLLOW_UP or pace == 0.96 for share, pace in steps) and steps[-1][1] < 0.9
+    steps = [pacer.review(0.0, load=0.9) or (pacer.follow_up_share, pacer.pace) for _ in range(40)]
+    assert all(share == LEAST_FOLLOW_UP or pace == 0.96 for share, pace in steps) and steps[-1][0] == MOST_FOLLOW_UP
+
+
+def test_a_busy_prober_compares_every_payload_while_it_has_the_time():
+    pacer = BusyPacer(lean_pace=0.96)
+    for load, every in ((0.5, 1), (0.9, SKIMMED), (0.5, SKIMMED), (0.2, 1)):
+        assert [pacer.review(0.0, load) or pacer.compares_every for _ in range(8)][-1] == every

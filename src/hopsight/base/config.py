@@ -130,7 +130,7 @@ class Probing(Strict):
     # it only where the network cannot carry the planned rate. journal/caps.md, journal/bugs/N94.md
     budget: float | None = Field(None, ge=0.001, description="cap on probes a second for each NIC, fleet average")
     max_gbit: float = Field(50, gt=0, le=10_000, description="cap on one prober's large probes")
-    max_rate: int = Field(5_000_000, gt=0, le=MOST_RATE, description="hard cap on one prober's probes a second")
+    max_rate: int = Field(6_500_000, gt=0, le=MOST_RATE, description="hard cap on one prober's probes a second")
     delay_samples: int = Field(20_000, ge=0, le=200_000, description="replies a second that each prober times")
     cell_size: int | None = Field(2000, ge=1, description="divide the fabric into cells of so many switches at most")
 

@@ -35,6 +35,7 @@ CENSUS_RUNS, LEAST_FOLLOW_UP = (2, 12), 5000  # measured (journal/queues.md)
 LARGE_COST = 4.0  # measured: for a large probe, against a small one
 BUSY_RATE = 400_000  # measured: from so many promised probes a second, fewer system calls are worth a coarser spread
 HEADROOM_SHARE = 0.68  # measured: of `max_rate`; headroom is bought only up to here, so a prober has time in hand
+CORE_RATE = 5_000_000  # measured: what one core sends; a higher `max_rate` is room for follow-up, and buys no headroom
 LOOPBACK_HEADROOM = 1.4  # chosen: at most, since switches may police loopbacks; a busy prober has none at the ToRs
 RACK_HEADROOM = (
     1.5  # derived: as much of it is large, so that `healthy` has room for two losses; not from a busy prober
@@ -164,7 +165,7 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric, domain: Domai
     is_budgeted, steady = cap < probing.max_rate * probers, steady_share(probing)
     least_follow_up = min(FOLLOW_UP_SHARE * spare, 4 * marked) * (1 + is_budgeted)
     share = min(1.0, (spare - least_follow_up) / promised)
-    easy = min(spare - least_follow_up, HEADROOM_SHARE * probing.max_rate * probers)
+    easy = min(spare - least_follow_up, HEADROOM_SHARE * min(probing.max_rate, CORE_RATE) * probers)
     faster_share = min(1.0, max(0.0, easy - share * promised) / max(faster, 1.0))
     left = spare - share * promised - faster_share * faster
     for_boosts = (BUSY_BOOST_SHARE if is_busy else FOLLOW_UP_SHARE) * (promised + faster)

@@ -150,7 +150,7 @@ def _crossings(graph, is_open, is_usable, first_tor, rack_of, segments, classes,
         elif row["purpose"] == BOOST and row["stride"] and row["span"] == row["visits"] == 1:
             cell = cell_of(row["traffic"], True, row["large"] != 0)
             found[filled]["key"] = (row["first"] * WAYS + BOUNCE) * classes * SORTS + cell
-            found[filled]["probes"], filled = row["runs"] * looped_share, filled + 1
+            found[filled]["probes"], filled = row["runs"] * row["run"] * looped_share, filled + 1
         elif row["purpose"] == BOOST and not (row["stride"] or row["marked"]) and route_share:
             cell = cell_of(row["traffic"], True, row["large"] != 0)
             for node in route[: aim(graph, is_open, is_usable, row, signed(row["key"]), route)[1]]:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.cluster.holders import localizers_each
-from hopsight.plan.rates import FOLLOW_UP_SHARE, large_per_second, plan_rates
+from hopsight.plan.rates import CORE_RATE, FOLLOW_UP_SHARE, large_per_second, plan_rates
 from hopsight.plan.rounds import NICS, OVER_IPV6, RACKS, SEGMENT, SWITCHES, Avoided, Plan, join, segment
 from hopsight.plan.site import Site
 from hopsight.prober.baseline import BASELINE_S, BaselinePlanner
@@ -114,7 +114,9 @@ def _probers_for_promise(site: Site, domain: Domain) -> int:
     rates = plan_rates(site.promise, uncapped, site.fabric, domain)
     large = site.classes * (rates.large * racks + rates.large_loopbacks)
     probes = large + rates.census * domain.has_switch[site.fabric.nic_switch].sum()
-    return math.ceil(max(large / large_per_second(probing), probes / ((1 - FOLLOW_UP_SHARE) * probing.max_rate)))
+    return math.ceil(
+        max(large / large_per_second(probing), probes / ((1 - FOLLOW_UP_SHARE) * min(probing.max_rate, CORE_RATE)))
+    )
 
 
 def _to_busiest_host(fabric: Fabric, rows: np.ndarray, amounts: np.ndarray) -> float:

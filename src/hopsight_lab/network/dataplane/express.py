@@ -26,6 +26,7 @@ from hopsight_lab.network.dataplane.headers import (
     TCP,
     TCP_BYTES,
     five_tuple_hash,
+    halves,
     protocol,
 )
 from hopsight_lab.network.dataplane.hosts import ACK, RESET_BYTES, RST, SYN, calm_ticks
@@ -46,11 +47,6 @@ from hopsight_lab.network.dataplane.truth import is_recorded, keep, start_probe
 
 LOW = 0xFFFFFFFF
 READ_AHEAD = 24  # packets
-
-
-@inner
-def _halves(word):
-    return (word >> 32 & LOW) + (word & LOW)
 
 
 @inner
@@ -84,13 +80,13 @@ def _check_headers(lane, size, count, source, marks, addresses):
     for packet in range(count):
         first, second, third = lane.words[0, packet], lane.words[1, packet], lane.words[2, packet]
         target, flags = third >> 32 & LOW, lane.words[4, packet]
-        segment = _halves(third) + _halves(lane.words[3, packet]) + _halves(flags) + _halves(lane.words[5, packet])
+        segment = halves(third) + halves(lane.words[3, packet]) + halves(flags) + halves(lane.words[5, packet])
         plain = (
             (first >> 32 & 0xFF00FFFF == 0x45000000 | size)
             & (marks >> (first >> 50 & 0x3F) & 1 == 0)
             & (second >> 56 & 0xFF > TIERS)
             & (second & 0x00FF0000FFFFFFFF == TCP << 48 | source)
-            & (fold(_halves(first) + _halves(second) + target) == 0xFFFF)
+            & (fold(halves(first) + halves(second) + target) == 0xFFFF)
             & (flags >> 48 == 0x5000 | SYN)
             & (fold(source + TCP + size - IP_BYTES + segment + lane.payload_sums[packet]) == 0xFFFF)
             & (target >= FIRST_ADDRESS)

@@ -4,10 +4,10 @@ import numpy as np
 
 from hopsight.base.jit import inner, signed
 from hopsight.base.memory import expect
-from hopsight.wire.octets import are_equal, copy_bytes, put_raw64
+from hopsight.wire.octets import are_equal, copy_bytes, fold, get32, get64, put_raw64
 from hopsight.wire.shared_rings import PLACE_BYTES
 from hopsight.wire.streaming import LINE_BYTES, expect_later
-from hopsight_lab.network.dataplane.conditions import is_mark, queue_of
+from hopsight_lab.network.dataplane.conditions import queue_of
 from hopsight_lab.network.dataplane.express_faults import note_crossing
 from hopsight_lab.network.dataplane.express_ports import watch
 from hopsight_lab.network.dataplane.headers import (
@@ -16,39 +16,80 @@ from hopsight_lab.network.dataplane.headers import (
     TCP,
     TCP_BYTES,
     dscp,
-    is_sound,
+    halves,
     lower_ttl,
     payload_start,
-    protocol,
-    ttl,
 )
 from hopsight_lab.network.dataplane.lot import start_of
 from hopsight_lab.network.dataplane.outbox import keep_tail
-from hopsight_lab.network.dataplane.routing import addressee, is_only_way, link_to
-from hopsight_lab.network.dataplane.tables import FAULTY, LIMITS_DECAP, LINK_EVENTS, NONE, OFF, OVERWRITES_DSCP
+from hopsight_lab.network.dataplane.routing import addressee_of, is_only_way, link_to
+from hopsight_lab.network.dataplane.tables import (
+    FAULTY,
+    LEAF,
+    LIMITS_DECAP,
+    LINK_EVENTS,
+    NONE,
+    OFF,
+    OVERWRITES_DSCP,
+    TOR,
+)
 
 READ_AHEAD = 8  # packets
+TELLING = OVERWRITES_DSCP | LINK_EVENTS | FAULTY
+
+
+@inner
+def _are_neighbours(one, other):
+    """In a generated Clos: as `is_only_way`, for switches and probers."""
+    lower = max(one.tier, other.tier)
+    is_near = (lower < LEAF) | (lower == LEAF) & (one.plane == other.plane) | (lower == TOR) & (one.pod == other.pod)
+    return is_near & (abs(one.tier - other.tier) == 1)
+
+
+@inner
+def _follow_route(net, sender, lot, layers, start):
+    """Each switch must take off a layer, and find a neighbour's address on the next. The last one is the prober's.
+    Notes the nodes in the lane, and returns the traits of them all; NONE if the packets need the general way.
+    With no branch for each layer, the cache misses of all overlap."""
+    data, shape, route, fits, traits = lot.data, net.settings[0], net.lane[0].route, True, 0
+    for layer in range(layers + 1):
+        at = start + layer * IP_BYTES
+        first, second, target = get64(data, at), get64(data, at + 8), get32(data, at + 16)
+        fits &= (first >> 32 & 0xFF00FFFF == 0x45000000 | lot.size - layer * IP_BYTES) & (second >> 56 & 0xFF > 1)
+        fits &= second >> 48 & 0xFF == (IP_IN_IP if layer < layers else TCP)
+        fits &= (fold(halves(first) + halves(second) + target) == 0xFFFF) & (
+            shape.marks >> (first >> 50 & 0x3F) & 1 == 0
+        )
+        goal = signed(addressee_of(net, target))
+        fits &= (0 <= goal < shape.first_nic) if layer < layers else goal == sender
+        route[np.uint32(layer + 1)] = goal
+    if not fits or payload_start(data, at) != at + IP_BYTES + TCP_BYTES:
+        return NONE
+    route[0] = sender
+    for layer in range(layers + 1):
+        here, goal = route[np.uint32(layer)], route[np.uint32(layer + 1)]
+        if shape.is_listed:
+            fits &= is_only_way(net, signed(here), signed(goal))
+        else:
+            fits &= _are_neighbours(net.nodes[here], net.nodes[goal])
+        traits |= net.nodes[here].traits
+    return traits if fits and not traits & (LIMITS_DECAP | OFF) else NONE
 
 
 @inner
 def _watch_route(net, sender, lot, layers, packet, packets, watched):
-    """Each switch must take off a layer, and find a neighbour's address on the next. The last one is the prober's.
-    Returns how many ports are watched now; NONE if the packets need the general way."""
-    data, start, here, shape = lot.data, start_of(lot, packet), sender, net.settings[0]
-    behind = NONE
-    for layer in range(layers + 1):
-        at = start + layer * IP_BYTES
-        goal = signed(addressee(net, data, at))
-        if layer < layers:
-            fits = protocol(data, at) == IP_IN_IP and 0 <= goal < shape.first_nic
-            fits = fits and not net.nodes[np.uint32(goal)].traits & (LIMITS_DECAP | OFF)
-        else:
-            fits = protocol(data, at) == TCP and goal == sender and payload_start(data, at) == at + IP_BYTES + TCP_BYTES
-        fits = fits and is_sound(data, at, start + lot.size) and not is_mark(shape.marks, dscp(data, at))
-        if not (fits and ttl(data, at) > 1 and is_only_way(net, here, goal)):
-            return NONE
-        traits, queue = net.nodes[np.uint32(here)].traits, queue_of(dscp(data, at))
-        queue_in = queue_of(dscp(data, max(at - IP_BYTES, start)))
+    """Returns how many ports are watched now; NONE if the packets need the general way."""
+    data, start, route = lot.data, start_of(lot, packet), net.lane[0].route
+    all_traits = _follow_route(net, sender, lot, layers, start)
+    if all_traits == NONE:
+        return NONE
+    for layer in range(layers + 1 if all_traits & TELLING else 0):
+        here, at = signed(route[np.uint32(layer)]), start + layer * IP_BYTES
+        traits = net.nodes[np.uint32(here)].traits
+        if not traits & TELLING:
+            continue
+        behind, goal = signed(route[layer - 1]) if layer else NONE, signed(route[layer + 1])
+        queue, queue_in = queue_of(dscp(data, at)), queue_of(dscp(data, max(at - IP_BYTES, start)))
         if traits & OVERWRITES_DSCP and queue != queue_in:
             return NONE
         if traits & LINK_EVENTS:
@@ -56,7 +97,6 @@ def _watch_route(net, sender, lot, layers, packet, packets, watched):
         if traits & FAULTY:
             size = lot.size - layer * IP_BYTES
             note_crossing(net, packet, packets, (behind, here, goal), (size + IP_BYTES, size), (queue_in, queue))
-        behind, here = here, goal
     return watched
 
 
@@ -75,8 +115,6 @@ def _find_runs(net, lot, layers):
             and payload_start(data, at + innermost) - lot.stride == payload_start(data, at + innermost - lot.stride)
         ):
             firsts[runs], runs = packet, runs + 1
-            for header in range(at, at + innermost, IP_BYTES):
-                expect(net.nodes, addressee(net, data, header))
     firsts[runs] = lot.packets
     return runs
 

@@ -25,6 +25,12 @@ DONT_FRAGMENT, FIRST_TTL = 0x4000, 64
 
 
 @inner
+def halves(word):
+    """What 64 bits add to a checksum."""
+    return (word >> 32 & 0xFFFFFFFF) + (word & 0xFFFFFFFF)
+
+
+@inner
 def header_bytes(data, at):
     return IPV6.header_bytes if is_ipv6(data, at) else IPV4.header_bytes
 

@@ -18,14 +18,20 @@ def is_made_up(address):
 
 
 @inner
+def addressee_of(net, address):
+    """The node with that IPv4 address, or NONE."""
+    if net.settings[0].is_listed:
+        return NONE if is_made_up(address) else look_up(net.listed.node_at, address)
+    offset = np.uint64(address - FIRST_ADDRESS)
+    return net.node_at[offset] if offset < np.uint64(len(net.node_at)) else NONE
+
+
+@inner
 def addressee(net, data, at):
     """The node that the header at `at` is addressed to, or NONE."""
     if is_ipv6(data, at):
         return position_of(net.node_at_ipv6, destination_of(IPV6, data, at))
-    if net.settings[0].is_listed:
-        return NONE if is_made_up(get32(data, at + 16)) else look_up(net.listed.node_at, get32(data, at + 16))
-    offset = get32(data, at + 16) - FIRST_ADDRESS
-    return net.node_at[offset] if 0 <= offset < len(net.node_at) else NONE
+    return addressee_of(net, get32(data, at + 16))
 
 
 @inner

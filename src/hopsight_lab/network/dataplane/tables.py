@@ -120,6 +120,7 @@ LANE = _record(
     clear=f"{LANE_PACKETS}i8",
     last_links=f"{LANE_PACKETS}i8",  # the ToR's port for its host
     paths=f"({2 * TIERS},{LANE_PACKETS})u4",  # its switches there and back, and its prober
+    route=f"{MAX_PACKET_BYTES // 20 + 1}u4",  # of one loopback, from its prober and back
     traits=f"{LANE_PACKETS}i8",  # of all those switches, if it is clear
     queues=f"{LANE_PACKETS}i8",
     wire_times=f"{LANE_PACKETS + 1}f8",
