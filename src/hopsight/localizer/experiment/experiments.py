@@ -63,15 +63,16 @@ class Experiments(dict[int, Experiment]):
         run = self.get(trial.node)
         if not run or run.subject != (page, said.place):
             run = self[trial.node] = Experiment((page, said.place), now, told_at=now, rated_at=now)
-        is_new = now < run.began_at + LONGEST_S + RECENT_S
+        reading_s = READING_S * self._evidence.site.batching
+        is_new = now < run.began_at + LONGEST_S + 2 * reading_s
         is_proved_anew = trial.proof is not None and trial.proof.at > run.read_at
-        if now < run.read_at + (2 * RECENT_S if run.is_over else READING_S) or not (is_new or is_proved_anew):
+        if now < run.read_at + reading_s * (4 if run.is_over else 1) or not (is_new or is_proved_anew):
             return {}
         findings, run.read_at = Findings(self._evidence, fault, now), now
         fields = findings.fields(said)
         wanted = [] if run.is_over or now > run.began_at + LONGEST_S else self._arms(trial, fault, findings, said)
         was_over, run.is_over = run.is_over, not wanted
-        trial.arms, trial.arms_until = wanted, now + 2 * READING_S
+        trial.arms, trial.arms_until = wanted, now + 2 * reading_s
         if findings.belies(said):
             return {}  # it takes a proof to widen an alert
         is_due = not was_over and (run.is_over or now > run.told_at + TELLING_S)
