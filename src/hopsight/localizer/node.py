@@ -23,7 +23,7 @@ from hopsight.localizer.holds import Holds
 from hopsight.localizer.localizer import Localizer
 from hopsight.localizer.placement import Share
 from hopsight.localizer.seat import Seat, SeatLedgerClient
-from hopsight.localizer.tuning import PASS_S, PUBLISH_S, STANDBY_PASS_S
+from hopsight.localizer.tuning import PASS_S, PUBLISH_S
 from hopsight.plan.site import Site
 
 FIRST_REST_S, LONGEST_REST_S = 0.05, 5.0  # from the sixth error in a row, long enough for a standby to take over
@@ -82,7 +82,6 @@ class LocalizerNode:
         self._holders = Holders(peers, len(site.cells))
         self._share = Share(peers, self._holders, len(site.cells))
         self._gather_s = PASS_S * site.batching * (len(site.cells) > 1)  # a cell's messages wait so long for company
-        self._standby_gather_s = STANDBY_PASS_S[-1] if site.batching > 1 else self._gather_s
         self._now = -math.inf
         self.counters: Counter[str] = Counter()
         self.cells: dict[int, HeldCell] = {}
@@ -115,8 +114,7 @@ class LocalizerNode:
                 self.counters["letters_of_unknown_topology"] += 1
             elif (cell := self.cells.get(number)) and now >= cell.rests_until:
                 cell.received.append((sender, message, now, version))
-                is_owned = cell.decider and cell.decider.in_charge
-                cell.due_at = min(cell.due_at, now + (self._gather_s if is_owned else self._standby_gather_s))
+                cell.due_at = min(cell.due_at, now + self._gather_s)
         due = [cell for cell in self.cells.values() if now >= (cell.due_at if self._gather_s else cell.rests_until)]
         for cell in sorted(due, key=lambda cell: cell.spent_s(now)):
             began = self._stopwatch()

@@ -107,6 +107,7 @@ class Trials(dict[int, Trial]):
         self.following = Following(evidence, screen, weakref.proxy(self))  # a cycle would outlive a pause
         self.changes = 0  # of what is known
         self.opens_weak = True  # a standby leaves those suspects, and quiet ones, to the owner
+        self.least_rest_s = 0.0  # between two weighings of a few losses. A large fleet's standby has one
         self.in_maintenance: Container[str] = ()
         self.may_try = self._site.scope.owned.copy()  # and the nodes of other cells, while those are not heard from
         self.referred: dict[int, Aim] = {}  # other cells' switches that are to name a link
@@ -135,9 +136,11 @@ class Trials(dict[int, Trial]):
             if trial.first_row < self._evidence.log.first:
                 self.count_afresh(trial, now)
             news, is_due = self._evidence.news[trial.node], is_review or trial.stage.is_urgent
-            if news > trial.weighed and now - trial.weighed_at < crowding * rest_s(trial, news, is_short_of_cpu):
+            is_rested = now - trial.weighed_at >= self.least_rest_s * (news < ENOUGH)
+            is_early = not is_rested or now - trial.weighed_at < crowding * rest_s(trial, news, is_short_of_cpu)
+            if news > trial.weighed and is_early:
                 continue  # nor is it cleared, by probes whose losses have not been weighed
-            if is_due and is_due_weighing(trial, news, crowding, now):
+            if is_due and is_rested and is_due_weighing(trial, news, crowding, now):
                 if self._work_left <= 0:
                     self._was_late = True
                     continue
