@@ -61,12 +61,13 @@ A second can hold all of a round's runs and little of its time. So the baseline 
 | the baseline cut to 1.05 times the promise's probes, always | 4 of 24 | |
 | the baseline's own probes marked meanwhile | 3 of 20 | 6.9 s |
 | the baseline gives way from 16,000 ordered, and two rounds are kept back | 6 of 100 | 5.1 s |
-| **from 8,000, and one round is kept back** | 0 of 60 | 4.9 s |
+| **from 8,000, and one round is kept back** | 0 of 60, and then 13 of 120 | 4.9 s, 5.4 s |
 
 The last two rows are of the drill's three events, and the others of the one fault. Marking the baseline needs no new accounting, and it doubled the counted losses. But its probes are single,
 and only a run shows that no queue was full: the page still waited for ten lost runs.
 
 **No setting makes it certain.** A page needs odds of e^10 against 0.02%. The rack now gets 3,600 marked probes a second. A model of Poisson losses then misses 10 s in 3.3% of faults, and in 1.6% even with the whole cap from the moment of suspicion.
+That model is too kind, since some racks become suspects only after 3 s, or are counted afresh: the simulations miss in 7%. The first 60 seeds were a lucky draw, and the last two rows do not differ.
 Counting the losses that made the rack a suspect would give about 1%, but a switch that loses 0.02% would then be paged twelve times as often, so that was not built.
 
 ## What it does not cover

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (94)
+## Open, or partly fixed (95)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -21,6 +21,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none (partly fixed) | late or missed | `lab/sim/test_open_details.py` |
 | [FAB4](FAB4.md) | Below a switch that corrupts everything, a second corrupting switch is not paged (partly fixed) | late or missed | `lab/sim/test_retests.py` |
 | [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
+| [FLEET1](FLEET1.md) | Quiet loss towards a rack of one or two NICs is paged late (partly fixed) | late or missed | `lab/sim/test_fabrics.py`, `prober/test_whole_probers.py` |
 | [FLEET2](FLEET2.md) | A bare rail that drops before it copies is not always told from its prober (partly fixed) | late or missed | `lab/sim/test_fabrics.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
 | [FULL1](FULL1.md) | At full size a few faults are paged late, and a full machine reads partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
@@ -100,7 +101,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (937)
+## Fixed (936)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -302,7 +303,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FALS5](FALS5.md) | Sound spines are paged for the replies that a dead border takes | wrong answer | `lab/sim/test_sound_gear.py` |
 | [FALS6](FALS6.md) | What one ToR of a bonded pair eats is put on the links to its partner | wrong answer | `lab/sim/test_sound_gear.py` |
 | [FILE1](FILE1.md) | `labels import` refuses tables as spreadsheets save them | other | `cli/test_label_tables.py` |
-| [FLEET1](FLEET1.md) | Quiet loss towards a rack of two NICs is paged late | late or missed | `lab/sim/test_fabrics.py`, `prober/test_whole_probers.py` |
 | [GAP1](GAP1.md) | After a restore, a page that was sent without the ledger can come a second time | wrong answer | `api/test_without_the_ledger.py`, `api/test_standing_in.py` |
 | [GEAR1](GEAR1.md) | `mirror-config` misreads aliases, QoS maps, priorities and EOS's management network | wrong answer | `cli/test_switches.py` |
 | [GEAR2](GEAR2.md) | `import-containerlab` takes a server for a switch, and drops addresses untold | wrong answer | `topology/test_containerlab.py` |

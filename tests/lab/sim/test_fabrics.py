@@ -109,6 +109,15 @@ def test_the_promised_loss_towards_a_rack_of_two_hosts_pages_in_time() -> None:
         assert any(alert.severity == "critical" for alert in record.claims), "it was not paged in time"
 
 
+def test_the_promised_loss_towards_a_rack_of_one_host_pages_in_time() -> None:
+    wiring = wiring_of("two-buildings")
+    del wiring["hosts"][wiring["switches"][-1]["ports"].pop()]
+    fault = {"at": 1, "kind": "loss", "switch": "b-tor2", "rate": 0.001, "direction": "down", "stage": "egress"}
+    for seed in range(24):
+        record = run(wiring, 11, fault, seed=seed)
+        assert any(alert.severity == "critical" for alert in record.claims), "it was not paged in time"
+
+
 def test_rails_that_are_dead_or_lossy_are_not_told_as_their_probers_loss() -> None:
     events = [{"at": 1, "kind": "switch_down", "switch": rail} for rail in ("rail0", "rail1")]
     loss = {"at": 1, "kind": "loss", "direction": "down"}
