@@ -34,7 +34,7 @@ HERE, BACK, SAME_CHIP, ELSEWHERE, LEFT_OUT = range(5)
 PROBES, RUNS, LOST, EVENTS, ONE_WAY, UNSURE = range(COUNTS := 6)
 MOMENT, PLACE, WAY, CLASS, LOOPED, SIZE = range(6)  # the axes of each count
 # `neighbour` is the port at whose far end the same copies could have been left. `is_cut`: as a policer cuts a run.
-# `may_be_later`: so many copies were going missing that it may have got as far as its next visit to the switch.
+# `may_be_later`: so many copies were going missing that it may have got as far as a host, or its next visit.
 ENTRY = np.dtype(
     [
         ("cell", "i8", 6),
@@ -136,6 +136,7 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
     entries["is_cut"] = is_cut | may_be_policers(evidence, rows)
     is_later = np.isin(rows["path"]["node"], (node, NONE)) & (np.arange(rows["path"].shape[1]) > numbers[:, None])
     entries["may_be_later"] = (is_later * rows["path"]["weights"][..., fault["mode"]] > 0.5).any(axis=1)
+    entries["may_be_later"] |= rows["path"]["weights"][..., HOST].max(axis=1) > hops["weights"][:, HOST] + 0.5
     entries = entries[is_sure & (at[PLACE] != LEFT_OUT)]
     return Table(fault, counts[:, :, :LEFT_OUT], entries, since + moment_s * np.arange(moments), has_other_ports)
 
