@@ -95,6 +95,7 @@ LINK_OR_SWITCH = part(0.002, "leaf", either={"causes": CAUSES})
         (with_interval_up_to(0.04, part(0.003)), part(0.044), 2, None),
         (with_interval_up_to(0.04, part(0.003)), part(0.2), 2, "loss"),
         (part(0.003), part(0.044), 2, "loss"),
+        (LINK_OR_SWITCH, part(0.01, "leaf", either={"causes": CAUSES}), 5, "loss"),
         (part(0.49), DOWN, 2, None),
         (WHOLE, part(0.002, kind="blackhole"), 15, None),
         (part(1), part(1, kind="blackhole"), 15, None),

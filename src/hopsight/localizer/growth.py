@@ -138,8 +138,10 @@ def _growth(old: Part, new: Part, is_new: bool, is_belied: bool, aliases: list[s
     is_graver_kind = new.kind not in (old.kind, "loss", "congestion") and old.kind != "down" and not is_renamed
     if is_graver_kind or old.kind == "congestion" != new.kind:
         return "kind"
-    # A link that listed its switch as a cause may become that, but only for the same loss.
-    factor = NARROWING_GROWTH if old.width > new.width else LOSS_GROWTH if old.width == new.width else AGREEING
+    # A link that listed its switch as a cause stands for that only at the same loss. While no other link can be
+    # compared with it, a rise is all that shows a fault to have spread.
+    may_have_spread = old.width < new.width or (old.may_be_whole_switch and new.may_be_whole_switch and not new.bundle)
+    factor = AGREEING if may_have_spread else NARROWING_GROWTH if old.width > new.width else LOSS_GROWTH
     has_risen = new.share_lost >= factor * _paged_loss(old, new) > 0
     return "loss" if has_risen and _is_rise_shown(old, new) else None
 

@@ -18,7 +18,7 @@ from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
-from hopsight.localizer.tuning import ACTIVE_S, GROSS_LOSS, LEAST_EVENTS, LOUD, QUIET_S, WIDE_MARGIN
+from hopsight.localizer.tuning import ACTIVE_S, GROSS_LOSS, LEAST_EVENTS, LOUD, QUIET_S, SILENT_S, WIDE_MARGIN
 from hopsight.plan.rounds import join
 from hopsight.topology.graph import NONE, UP, UPPER, WAYS, Graph, ports_of, side_of
 from hopsight.topology.side_links import all_ports_of
@@ -87,7 +87,8 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
     rows, numbers = _lost_at_switch(evidence, fault, since, loudest)
     rows, numbers = take(rows, rows["at"] >= tried_since), numbers[rows["at"] >= tried_since]
     hops, losses = hops_at(rows, numbers), rows["loss"]
-    worse = _far_worse_link(evidence.site.graph, fault, crossed, hops, losses)
+    lately = (take(each, each["sent_by"] > now - SILENT_S / 2) for each in (crossed, rows))  # if its fault is new
+    worse = [_far_worse_link(evidence.site.graph, fault, *some) for some in ((crossed, rows), lately)]
     stage, place_of, own_ports, has_other_ports = _places_of_ports(evidence, fault, crossed, worse)
 
     def cells(sent_by: np.ndarray, ports: np.ndarray, at_stage: np.ndarray | int, hops: np.ndarray) -> tuple:
@@ -175,14 +176,15 @@ def _other_faults(evidence: Evidence, fault: np.void) -> list[np.void]:
     return [it for it in is_narrow if it["place"] != fault["place"] and not NONE != it["port"] == fault["port"]]
 
 
-def _far_worse_link(graph: Graph, fault: np.void, crossed: np.ndarray, hops: np.ndarray, losses: np.ndarray) -> int:
+def _far_worse_link(graph: Graph, fault: np.void, crossed: np.ndarray, rows: np.ndarray) -> int:
     """For random loss of a whole switch: the port to another switch at which the same kinds of probe fare far worse
     than at the rest, or NONE. That neighbour has a fault too, though it may be unproved, or proved only in part."""
+    if fault["slot"] >= BY_CHIP or fault["pattern"] != RANDOM or len(rows) < LEAST_EVENTS:
+        return NONE
+    hops, losses = hops_at(rows, _hop_at_switch(fault, rows)), rows["loss"]
     stage, kinds = shared_stage(fault), WAYS * (1 + int(max(it["cell"].max(initial=0) for it in (crossed, hops))))
     crossed, lost_at = take(crossed, crossed["stage"] == stage), hops["ports"][:, stage]
     port = int(np.bincount(lost_at + 1, losses["probes"], 2)[1:].argmax())
-    if fault["slot"] >= BY_CHIP or fault["pattern"] != RANDOM or graph.far_port[port] == NONE:
-        return NONE
 
     def by_kind(rows: np.ndarray, ports: np.ndarray, counts: np.ndarray) -> list[np.ndarray]:
         kind = WAYS * rows["cell"].astype(int) + rows["way"]
@@ -192,15 +194,16 @@ def _far_worse_link(graph: Graph, fault: np.void, crossed: np.ndarray, hops: np.
     probed, rest_probed = by_kind(crossed, crossed["port"], crossed["probes"])
     is_shared = rest_probed > 0
     expected = probed @ (is_shared * rest_lost / rest_probed.clip(1)) + LEAST_EVENTS
-    return port if rest_lost.sum() >= 2 * LEAST_EVENTS and lost @ is_shared > FAR_WORSE * expected else NONE
+    is_worse = rest_lost.sum() >= 2 * LEAST_EVENTS and lost @ is_shared > FAR_WORSE * expected
+    return port if is_worse and graph.far_port[port] != NONE else NONE
 
 
 def _places_of_ports(
-    evidence: Evidence, fault: np.void, crossed: np.ndarray, worse: int
+    evidence: Evidence, fault: np.void, crossed: np.ndarray, worse: list[int]
 ) -> tuple[int, np.ndarray, np.ndarray, bool]:
     """The stage by which the table is divided; the place of each port by stage and whether pinned, with that of an
     unknown port last; the switch's ports; and `has_other_ports`. A port is left out if something else may lose
-    probes there: another fault of this switch, a neighbour's, as at the port that is `worse`, or for loopbacks a link
+    probes there: another fault of this switch, a neighbour's, as at a port that is `worse`, or for loopbacks a link
     that may be shut."""
     graph, known, others = evidence.site.graph, evidence.known.faults, _other_faults(evidence, fault)
     ports, is_wide = all_ports_of(graph, int(fault["node"])), fault["slot"] < BY_CHIP
@@ -218,7 +221,7 @@ def _places_of_ports(
         place_of[1 - stage, :, :-1] = np.where(is_own & (fault["slot"] & ~1 != BY_WHOLE_CHIP), BACK, LEFT_OUT)
     peers, states = graph.peer[ports], evidence.links.table["state"]
     theirs = known["rate"][peers.clip(max=len(known) - 1)] * (peers < len(known))
-    is_hidden = (theirs > fault["rate"] * (WIDE_MARGIN / 2 if is_wide else 1 / WIDE_MARGIN**2)) | (ports == worse)
+    is_hidden = (theirs > fault["rate"] * (WIDE_MARGIN / 2 if is_wide else 1 / WIDE_MARGIN**2)) | np.isin(ports, worse)
     if is_wide:  # a neighbour's fault that has ended has left its losses in the table, perhaps of another way or size
         is_hidden |= np.isin(ports, crossed["port"][crossed["far_rate"] > fault["rate"]]) & (theirs == 0)
     if fault["mode"] == EATEN:  # nothing would place a loss beyond a mirror that has stopped
@@ -241,8 +244,7 @@ def _lost_at_switch(evidence: Evidence, fault: np.void, since: float, rate: floa
     node, mode = int(fault["node"]), int(fault["mode"])
     whole = changed(fault, place=evidence.places.first[node] + ALL, slot=BY_ALL, traffic=ANY, sort=0)
     rows = join([_possible(evidence, whole, log, since) for log in (evidence.log, evidence.unweighed)])
-    losses, is_here = rows["loss"], (rows["path"]["node"] == node) & (rows["path"]["weights"][..., mode] > 0.5)
-    numbers = is_here.argmax(axis=1)
+    losses, numbers = rows["loss"], _hop_at_switch(fault, rows)
     is_kept = (numbers == rows["seen_at"] + (mode == EATEN)) | (losses["flags"] & CORRUPTED > 0)
     is_kept &= (losses["flags"] & SILENT_HOST == 0) & (rows["explained"] <= WIDE_MARGIN * rate)
     if fault["pattern"] != QUEUE:
@@ -253,6 +255,12 @@ def _lost_at_switch(evidence: Evidence, fault: np.void, since: float, rate: floa
         is_cut = fits_a_policer(losses) & (losses["together"] > 1 + (rate > LOUD))  # more than chance takes
         is_kept &= ~(is_cut | may_be_policers(evidence, rows))
     return take(rows, is_kept), numbers[is_kept]
+
+
+def _hop_at_switch(fault: np.void, rows: np.ndarray) -> np.ndarray:
+    """The first of each row's visits to the switch at which such a fault could have lost it."""
+    path = rows["path"]
+    return np.asarray(((path["node"] == fault["node"]) & (path["weights"][..., fault["mode"]] > 0.5)).argmax(axis=1))
 
 
 def _possible(evidence: Evidence, fault: np.void, log: LossLog, since: float) -> np.ndarray:
