@@ -8,6 +8,9 @@ clock reading, against that of the quickest of its recent messages.
 
 A prober or a localizer is of no use without the ledger, so a node that can reach the ledger does not count one that
 says it cannot. Nor one that stands aside for a larger group, or because it keeps being paused.
+
+Heartbeats go with the square of the nodes. So among many, a pair *relaxes* if nothing urgent waits for the silence of
+either, and both say so. Their reports then do for heartbeats, and a silence must last longer.
 """
 
 import math
@@ -15,9 +18,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from hopsight.cluster.messages import ANALYZER, LOCALIZER
+from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
 
 HEARTBEAT_S, LIVE_S, STALE_S = 0.25, 1.2, 3.0
+MANY_PEERS = 32  # measured: with fewer, all heartbeats together take under a tenth of a core
+RELAXED_S = 0.6  # derived: just over the time between two `Holding` or `MirrorHealth`
+RELAXED_LIVE_S = LIVE_S + 2 * (RELAXED_S - HEARTBEAT_S)  # derived: it leaves as much room for a pause
 STRANDED_S, IN_TOUCH_S, STEADY_S = 2.5, 1.5, 3.0
 AWAITED_S = 10.0  # chosen: longer than it takes to connect again, or to find that the ledger is out of reach too
 HUNG_UP_S = 2 * LIVE_S  # derived: ZeroMQ itself closes a connection only after 3 s of silence
@@ -32,6 +38,7 @@ class Header(NamedTuple):
     echo: float
     number: int  # counts the sender's messages since it started
     stranded: bool
+    relaxes: bool = False
 
 
 @dataclass
@@ -61,6 +68,11 @@ class Peer:
     lead_s: float = math.inf  # of our clock over its own, and the shortest that a message has lately taken
     heard_at: float = -math.inf
     awaited_s: float = 0.0  # for how much longer it may only seem to be gone: see `Liveness.awaits`
+    may_relax: bool = False  # by its role and this node's
+    is_relaxed: bool = False
+
+    def is_answering(self, now: float) -> bool:
+        return 0 <= now - self.echo <= (RELAXED_LIVE_S if self.is_relaxed else LIVE_S)
 
 
 class Liveness:
@@ -71,8 +83,10 @@ class Liveness:
         self._sent, self._beat_at, self._counted_at = 0, -math.inf, -math.inf
 
     def meet(self, label: str) -> None:
-        """A peer that is new, or has moved."""
-        self._peers[label], self._beat_at = Peer(), -math.inf
+        """A peer that is new, or has moved. Only a localizer relaxes, and not with a prober, whose racks move by its
+        word. A cell's holders watch each other more closely: see localizer/leadership.py."""
+        roles = {each.partition("/")[0] for each in (label, self.label)}
+        self._peers[label], self._beat_at = Peer(may_relax=LOCALIZER in roles and PROBER not in roles), -math.inf
 
     def live(self, role: str) -> list[str]:
         return self._live.get(role, [])
@@ -92,7 +106,10 @@ class Liveness:
         peer.written_at = now
         stranded = self.ledger.stranded(now) and not self.label.startswith(ANALYZER)  # its batches have a standby
         stands_aside = self.ledger.is_outnumbered or self.ledger.is_resting
-        return Header(self.label, now, peer.stamp, self._sent, stranded or stands_aside)
+        return Header(self.label, now, peer.stamp, self._sent, stranded or stands_aside, self._relaxes(peer))
+
+    def _relaxes(self, peer: Peer) -> bool:
+        return peer.may_relax and len(self._peers) > MANY_PEERS
 
     def note_sent(self, label: str, accepted: bool) -> None:
         peer = self._peers[label]
@@ -106,14 +123,14 @@ class Liveness:
             return False
         # While a peer is live, only what is believed shows its clock. An earlier connection may still deliver old
         # heartbeats, and a second process under its name has another clock, whose echo would leave the first deaf.
-        if not 0 <= now - peer.echo <= LIVE_S:
+        if not peer.is_answering(now):
             peer.stamp = header.stamp
         # A peer that restarts numbers its messages from 1 again, but soon echoes a later reading than ever before.
         if not 0 <= now - header.echo <= STALE_S or (header.echo, header.number) <= (peer.echo, peer.number):
             return False
         peer.stamp, peer.echo, peer.number, peer.stranded = header.stamp, header.echo, header.number, header.stranded
         peer.lead_s, peer.heard_at = min(peer.lead_s + DRIFT * (now - peer.heard_at), now - header.stamp), now
-        peer.awaited_s = AWAITED_S
+        peer.awaited_s, peer.is_relaxed = AWAITED_S, header.relaxes and self._relaxes(peer)
         # It was not sent before the reading that it echoes. So a restarted machine's new clock is soon allowed for.
         peer.lead_s = max(peer.lead_s, header.echo - header.stamp)
         # A localizer that is passed over may still take itself to be in charge.
@@ -130,9 +147,10 @@ class Liveness:
         self._beat_at, self._live = now + HEARTBEAT_S / 4, {}
         for label in sorted([self.label, *self._peers]):
             peer = self._peers.get(label)
-            if peer and now - peer.written_at >= HEARTBEAT_S:
+            is_answering = peer and peer.is_answering(now)
+            if peer and now - peer.written_at >= (RELAXED_S if is_answering and peer.is_relaxed else HEARTBEAT_S):
                 send_heartbeat(label)
-            if not peer or (now - peer.echo <= LIVE_S and not peer.refusing and not self._passed_over(peer, now)):
+            if not peer or (is_answering and not peer.refusing and not self._passed_over(peer, now)):
                 role, _, name = label.partition("/")
                 self._live.setdefault(role, []).append(name)
         self._count_silence(now)
