@@ -10,7 +10,7 @@ from hopsight.localizer.evidence.mirrors import ANY_COPY, DARK_SHARE, LONE_COPY,
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.tuning import LEAST_COPIES, SILENT_S, WINDOW_S
 
-BEHIND_S = 0.3  # chosen: a capture that is further behind than this may be losing copies
+BEHIND_S = 0.6  # derived: half of what a look waits for a capture. Until then no copy seems lost (journal/rounds.md)
 
 
 class MirrorHealth:
