@@ -2,7 +2,6 @@
 
 import ipaddress
 from collections import Counter
-from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -10,7 +9,7 @@ from scapy.layers.inet import IP, TCP
 
 from hopsight.base.records import batch_id
 from hopsight.cluster.messages import CHANGED, LATE, OUT, PROMPT, SLOW
-from hopsight.plan.rounds import EVERY_MS, NICS, RACKS, STEP_S, SWITCHES, Plan, segment
+from hopsight.plan.rounds import BASELINE, BOOST, EVERY_MS, FOLLOW_UP, NICS, RACKS, STEP_S, SWITCHES, Plan, segment
 from hopsight.prober.rows import SLICE_S, unanswered
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
@@ -124,7 +123,7 @@ def as_checked(packets: list[bytes], at: float, is_checked: bool = True) -> Pack
 @pytest.fixture
 def skimming(write):
     """A baseline round of large loopbacks, of which the first 64 are to be compared, and the next 448 skimmed."""
-    flights, sent, probes, _ = write([segment(SWITCHES, 0, 600, visits=1, large=True, marked=False)])
+    flights, sent, probes, _ = write([segment(SWITCHES, 0, 600, visits=1, large=True, marked=False, purpose=BASELINE)])
     flights.skim(sent, 8)
     return flights, sent.rows["state"], [probe[20:] for probe in probes]
 
@@ -144,12 +143,14 @@ def test_a_skimming_prober_itself_checks_a_loopback_for_which_its_nic_does_not_v
     assert states[100:102].tolist() == [OUT, CHANGED]
 
 
-def test_only_the_unmarked_loopbacks_of_a_baseline_round_are_skimmed(write):
-    shape = {"visits": 1, "large": True}
+@pytest.mark.parametrize(
+    ("purpose", "index", "state"), [(BOOST, 150, PROMPT), (BOOST, 99, CHANGED), (FOLLOW_UP, 150, CHANGED)]
+)
+def test_no_loopback_is_skimmed_that_is_marked_or_was_ordered(write, purpose, index, state):
+    shape = {"visits": 1, "large": True, "purpose": purpose}
     rows = [segment(SWITCHES, 0, 100, **shape), segment(SWITCHES, 0, 100, marked=False, **shape)]
-    for is_baseline, index in ((True, 99), (False, 150)):
-        flights, sent, probes, _ = write(rows)
-        flights.skim(sent if is_baseline else replace(sent, first=batch_id(1, 999)), 8)
-        probe = next(probe for probe in probes if int.from_bytes(probe[60:68]) == sent.first + index)
-        flights.hear(as_checked([kept_checksum(probe[20:])], 100.01), 1)
-        assert sent.rows["state"][index] == CHANGED
+    flights, sent, probes, _ = write(rows)
+    flights.skim(sent, 8)
+    probe = next(probe for probe in probes if int.from_bytes(probe[60:68]) == sent.first + index)
+    flights.hear(as_checked([kept_checksum(probe[20:])], 100.01), 1)
+    assert sent.rows["state"][index] == state

@@ -25,6 +25,7 @@ TRAINS_AT_ONCE, FRAMES_AT_ONCE = 48, 8192  # measured: about a millisecond of a 
 BUSY_FRAMES_AT_ONCE = 1 << 16  # derived: twice what a busy prober sends between two reads
 SOCKET_BYTES = 512 << 20  # more than the large probes that a busy prober may have unanswered
 PROBES = Shape(SENDING_RINGS, 1 << 20, 128 << 20)  # derived: more than a prober may have unanswered
+BUSY_PROBES = Shape(SENDING_RINGS, 1 << 21, 256 << 20)  # derived: the same, with 6.5 million a second
 # Derived: frames for one prober or analyzer, from all the workers that send to it. Some send twice their share.
 # An analyzer's last for a second's pause. A pool takes memory only as far as it is used; slots take 16 bytes each.
 REPLY_SLOTS, COPY_SLOTS, MOST_IN_A_RING, BYTES_PER_SLOT = 1 << 20, 1 << 23, 1 << 19, 512
@@ -109,7 +110,8 @@ class RingPorts:
         self._folder, self._offers = folder, dict[str, tuple[Bank, int, int]]()
         self._with_cells = {*config.probers} if is_busy else set()
         self.gateways: dict[str, Gateway] = {
-            name: RingGateway(*self._offer(str(each.gateway), PROBES), is_busy) for name, each in config.probers.items()
+            name: RingGateway(*self._offer(str(each.gateway), BUSY_PROBES if is_busy else PROBES), is_busy)
+            for name, each in config.probers.items()
         }
         workers, self._banks = workers_each * len(config.probers), {}
         own = {split_address(str(each.gateway))[0] for each in config.probers.values()}
