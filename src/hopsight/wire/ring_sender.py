@@ -13,9 +13,9 @@ from hopsight.base.memory import acquire, claim, release
 from hopsight.base.pages import untouched_zeros
 from hopsight.wire.erspan import ETHERNET_BYTES
 from hopsight.wire.pacing import read_clock, wait_until, write_word
-from hopsight.wire.rings import CHUNK_BYTES, LOT_BYTES, WRAP, Room, describe, lay_out_pool, stamp_of
+from hopsight.wire.rings import CHUNK_BYTES, LOT_BYTES, WRAP, Room, ether_type_of, fill_slots, lay_out_pool, stamp_of, write_ethernet
 from hopsight.wire.shared_rings import AHEAD_SLOTS, CONSUMER, MACS, PRODUCER, Bank
-from hopsight.wire.streaming import LINE_BYTES, expect_later, finish_streaming, stream_lines
+from hopsight.wire.streaming import LINE_BYTES, expect_later, finish_streaming, stream_lines, stream_spliced
 from hopsight.wire.trains import Packets, Refused, offsets_of, stride_of
 
 STAGE_BYTES = 256 << 10  # measured: half of this is no quicker. A ring that is full refuses a whole stageful
@@ -119,13 +119,15 @@ def _put_in_pool(ring, train, start, index, stamp):
     """The stage goes to `start` in the pool. Returns the index after the train's descriptors."""
     slots, stage, stride, tail = ring.slots, ring.stage, stride_of(train), signed(train["tail"])
     first, head, count = train["offset"], signed(train["size"]) - tail, signed(train["count"])
+    lines, header = (ETHERNET_BYTES + head + LINE_BYTES - 1) // LINE_BYTES, STAGE_BYTES + CHUNK_BYTES - LINE_BYTES
+    write_ethernet(stage, header, MACS, ether_type_of(stage, first))
     for packet in range(count):
+        at, frame = first + packet * stride, first + packet * stride - ETHERNET_BYTES
         claim(slots, index + AHEAD_SLOTS & len(slots) - 1)
-        index = describe(slots, index, stage, first + packet * stride, head, tail, ring.tails_at, MACS, stamp, start)
-    lines = (ETHERNET_BYTES + head + LINE_BYTES - 1) // LINE_BYTES
-    for packet in range(count):
-        expect_later(slots, index + 2 * packet & len(slots) - 1)
-        frame = first - ETHERNET_BYTES + packet * stride
-        stream_lines(ring.pool, start + frame, stage[np.uint64(frame) :], lines)
+        expect_later(slots, index + 4 * AHEAD_SLOTS & len(slots) - 1)
+        index = fill_slots(slots, index, stage, at, head, tail, ring.tails_at, stamp, start)
+        stream_spliced(ring.pool, start + frame, stage, header, ETHERNET_BYTES, stage, frame)
+        if lines > 1:
+            stream_lines(ring.pool, start + frame + LINE_BYTES, stage[np.uint64(frame + LINE_BYTES) :], lines - 1)
     finish_streaming()
     return index
