@@ -3,9 +3,9 @@ and their cache misses overlap."""
 
 import numpy as np
 
-from hopsight.base.jit import hot, inner, signed
+from hopsight.base.jit import hot, inner, signed, step
 from hopsight.base.memory import expect
-from hopsight.plan.rounds import RACKS, aim, family_start, is_pinned, item_of, openness, rack_turn
+from hopsight.plan.rounds import NICS, RACKS, aim, family_start, is_pinned, item_of, openness, rack_turn
 from hopsight.topology.graph import LOWER, NONE, UPPER
 from hopsight.topology.routes import bits_of, neighbour, ports_on
 from hopsight.wire.octets import mix
@@ -14,12 +14,22 @@ EXACT_KEYS = 1 << 48  # derived: below this, `_divide_small` is exact
 LOW_BITS = 24  # derived: splits 56 bits so that both parts are that small, for any rack
 
 
-@hot
+@step
 def aim_runs(graph, is_open, is_usable, row, key, nics, routes, scratch):
-    """Fills in the `nics` and `routes` of one run after another. Returns the length of each route."""
+    """Fills in the `nics` and `routes` of one run after another. Returns the length of each route.
+    Boosts come a few probes at a time, and a call with the whole graph would cost them more than their aiming."""
     if row["kind"] == RACKS and row["stride"] == 1 and key < EXACT_KEYS:
         _aim_at_racks(graph.rack_start[row["first"] :], signed(row["span"]), key, nics[: len(routes)])
         return 0
+    if row["kind"] == NICS and row["span"] == 1:
+        for run in range(len(routes)):
+            nics[run] = row["first"]
+        return 0
+    return _aim_others(graph, is_open, is_usable, row, key, nics, routes, scratch)
+
+
+@hot
+def _aim_others(graph, is_open, is_usable, row, key, nics, routes, scratch):
     are_zigzags = is_pinned(row) and row["visits"] > 0 and row["via"] == NONE
     level, hops = signed(graph.level[row["first"] * are_zigzags]), 0
     for run in range(len(routes) if row["stride"] else 1):

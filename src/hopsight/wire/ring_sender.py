@@ -13,7 +13,17 @@ from hopsight.base.memory import acquire, claim, release
 from hopsight.base.pages import untouched_zeros
 from hopsight.wire.erspan import ETHERNET_BYTES
 from hopsight.wire.pacing import read_clock, wait_until, write_word
-from hopsight.wire.rings import CHUNK_BYTES, LOT_BYTES, WRAP, Room, ether_type_of, fill_slots, lay_out_pool, stamp_of, write_ethernet
+from hopsight.wire.rings import (
+    CHUNK_BYTES,
+    LOT_BYTES,
+    WRAP,
+    Room,
+    ether_type_of,
+    fill_slots,
+    lay_out_pool,
+    stamp_of,
+    write_ethernet,
+)
 from hopsight.wire.shared_rings import AHEAD_SLOTS, CONSUMER, MACS, PRODUCER, Bank
 from hopsight.wire.streaming import LINE_BYTES, expect_later, finish_streaming, stream_lines, stream_spliced
 from hopsight.wire.trains import Packets, Refused, offsets_of, stride_of
