@@ -23,7 +23,7 @@ The three chips' runs then said nothing false of them. [The decision](../tested-
 **Cost.** Narrowing waits up to 5 s after the other links stop losing. A fault on a switch's last working link now lists two causes.
 
 **Second fix.** In the scenario `every-kind` a spine lost 5% from both its leaves. One leaf had a fault of 0.1%, so its link was left out of the comparison, and the other link was paged alone.
-A first page for a link now waits, for up to 2.5 s, while the links beside it lose as much and far more than their far ends are known to (`beside.may_be_wider`).
+A first page for a link now waits, for up to 2.5 s, while the links beside it lose as much and far more than their far ends are known to (`Findings.may_be_wider`, which now reads both answers from the table).
 
 **What is left.** A first page can still name only a part of a switch, and page again as it widens: see [SRCH3](SRCH3.md).
 

@@ -6,8 +6,8 @@ from hopsight.base.records import Wait
 from hopsight.localizer.events import Events
 from hopsight.localizer.evidence.known import on_port
 from hopsight.localizer.evidence.places import BY_ALL, ENTERING, LEAVING
+from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.experiment.standing import weigh_in_place
-from hopsight.localizer.inference.beside import may_be_wider
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.proof import check
 from hopsight.localizer.inference.several_links import one_link_of
@@ -126,7 +126,7 @@ def test_a_far_ends_quiet_fault_does_not_hide_that_its_link_loses_as_much(bench,
     port = port_towards(bench.site.graph, bench.number[TOR], UPPER, bench.number["leaf-3-0"])
     link = on_port(known.places, bench.verdict(TOR).fault, port, ENTERING)
     known.faults["rate"][leaf] = 0.001
-    assert may_be_wider(bench.evidence, link, bench.now) == (behind == "leaf-*")
+    assert Findings(bench.evidence, link, bench.now).may_be_wider == (behind == "leaf-*")
 
 
 def test_a_link_is_not_named_alone_once_the_mirror_beyond_the_other_has_stopped(bench) -> None:

@@ -37,6 +37,7 @@ from hopsight.localizer.experiment.table import (
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE
 from hopsight.localizer.tuning import (
+    ACTIVE_S,
     BACKGROUND,
     CLEAR_ODDS,
     ENOUGH,
@@ -83,7 +84,7 @@ class Findings:
         self._flows, self._first_place = evidence.flows, int(evidence.places.first[fault["node"]])
         self._whole = table_of(evidence, fault, now, least_rate)
         self._may_lack_losses = _may_lack_losses(evidence, fault)
-        self.has_other_ports = self._whole.has_other_ports
+        self.has_other_ports, self._lately = bool(len(self._whole.other_ports)), now - ACTIVE_S
         self.rate = self.rate_since(-math.inf)
         if self.rate and self.rate.loss.estimate > max(2 * fault["rate"], least_rate, LOUD):
             self._whole = table_of(evidence, fault, now, self.rate.loss.estimate)  # chance then takes more of one run
@@ -109,6 +110,19 @@ class Findings:
         here, beside = (self._table.counts[:, :, places] for places in (HERE, [SAME_CHIP, ELSEWHERE]))
         is_far_less = _loses_far_less(beside, here, WIDE_MARGIN**2)
         return _loses(beside[EVENTS].sum(), beside[PROBES].sum(), 2 * CLEAR_ODDS) and not is_far_less
+
+    @property
+    def may_be_wider(self) -> bool:
+        """For a link: whether all that the next wider fault would hit have lately lost about as much. One short count
+        in a hundred has all of two equal links' losses on one."""
+        graph, port, table = self._graph, int(self._fault["port"]), self._whole.since(self._lately)
+        if port == NONE or graph.far_port[port] == NONE:
+            return False
+        side = np.intersect1d(table.other_ports, ports_of(graph, graph.owner[port], side_of(graph, port)))
+        mates = side[graph.chip[side] == graph.chip[port]]
+        events = (table.losses["port"] == (mates if len(mates) else side)[:, None]) @ table.losses["events"]
+        here, beside = (table.counts[:, :, place] for place in (HERE, SAME_CHIP if len(mates) else ELSEWHERE))
+        return bool((events > 1.5).all() and events.sum() >= LEAST_EVENTS and not _loses_far_less(beside, here))
 
     def rate_since(self, moment: float) -> Rate | None:
         rate = rate_of(self._whole.since(moment), self._first_place, self._classes)

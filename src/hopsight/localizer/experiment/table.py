@@ -42,6 +42,7 @@ ENTRY = np.dtype(
         ("probes", "f8"),
         ("events", "f8"),
         ("burst", "i8"),
+        ("port", "i8"),
         ("neighbour", "i8"),
         ("is_cut", "?"),
         ("may_be_later", "?"),
@@ -54,7 +55,7 @@ class Table(NamedTuple):
     counts: np.ndarray  # by count, moment, place, way, class, whether pinned and whether large
     losses: np.ndarray  # ENTRY: those that are in LOST
     times: np.ndarray  # at which each moment begins
-    has_other_ports: bool  # beside its link or chip, that are not shut, nor lead to another fault or a silent mirror
+    other_ports: np.ndarray  # beside its link or chip, that are not shut, nor lead to another fault or a silent mirror
 
     def since(self, moment: float) -> "Table":
         """Of the probes that were sent from then on."""
@@ -89,7 +90,7 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
     hops, losses = hops_at(rows, numbers), rows["loss"]
     lately = (take(each, each["sent_by"] > now - SILENT_S / 2) for each in (crossed, rows))  # if its fault is new
     worse = [_far_worse_link(evidence.site.graph, fault, *some) for some in ((crossed, rows), lately)]
-    stage, place_of, own_ports, has_other_ports = _places_of_ports(evidence, fault, crossed, worse)
+    stage, place_of, own_ports, other_ports = _places_of_ports(evidence, fault, crossed, worse)
 
     def cells(sent_by: np.ndarray, ports: np.ndarray, at_stage: np.ndarray | int, hops: np.ndarray) -> tuple:
         is_looped, moment = hops["cell"] & PINNED > 0, ((sent_by - since) / moment_s).astype(int).clip(0, moments - 1)
@@ -131,7 +132,8 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
 
     entries = np.zeros(len(rows), ENTRY)
     entries["cell"], entries["probes"], entries["events"] = np.transpose(at), losses["probes"], events
-    entries["sent_by"], entries["neighbour"] = rows["sent_by"], hops["ports"][:, shared_stage(fault)]
+    entries["sent_by"], entries["port"] = rows["sent_by"], hops["ports"][:, stage]
+    entries["neighbour"] = hops["ports"][:, shared_stage(fault)]
     entries["burst"] = rows["sent_by"] // MOMENT_S if fault["pattern"] in (OUTAGE, QUEUE) else np.arange(len(rows))
     is_cut = fits_a_policer(losses) & (losses["flags"] & TAIL > 0) & (fault["pattern"] == OUTAGE)
     entries["is_cut"] = is_cut | may_be_policers(evidence, rows)
@@ -139,7 +141,7 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
     entries["may_be_later"] = (is_later * rows["path"]["weights"][..., fault["mode"]] > 0.5).any(axis=1)
     entries["may_be_later"] |= rows["path"]["weights"][..., HOST].max(axis=1) > hops["weights"][:, HOST] + 0.5
     entries = entries[is_sure & (at[PLACE] != LEFT_OUT)]
-    return Table(fault, counts[:, :, :LEFT_OUT], entries, since + moment_s * np.arange(moments), has_other_ports)
+    return Table(fault, counts[:, :, :LEFT_OUT], entries, since + moment_s * np.arange(moments), other_ports)
 
 
 def shared_stage(fault: np.void) -> int:
@@ -200,9 +202,9 @@ def _far_worse_link(graph: Graph, fault: np.void, crossed: np.ndarray, rows: np.
 
 def _places_of_ports(
     evidence: Evidence, fault: np.void, crossed: np.ndarray, worse: list[int]
-) -> tuple[int, np.ndarray, np.ndarray, bool]:
+) -> tuple[int, np.ndarray, np.ndarray, np.ndarray]:
     """The stage by which the table is divided; the place of each port by stage and whether pinned, with that of an
-    unknown port last; the switch's ports; and `has_other_ports`. A port is left out if something else may lose
+    unknown port last; the switch's ports; and `other_ports`. A port is left out if something else may lose
     probes there: another fault of this switch, a neighbour's, as at a port that is `worse`, or for loopbacks a link
     that may be shut."""
     graph, known, others = evidence.site.graph, evidence.known.faults, _other_faults(evidence, fault)
@@ -232,10 +234,10 @@ def _places_of_ports(
     is_stopped = np.isin([states[ports], states[graph.far_port[ports]]], (State.blocked, State.shut)).any(axis=0)
     is_stopped &= graph.far_port[ports] != NONE
     is_usable = ~is_hidden & ~(is_stopped & evidence.can_loop_at(fault))
-    has_other_ports = bool((np.isin(place_of[stage, 0, :-1], (SAME_CHIP, ELSEWHERE)) & is_usable).any())
+    other_ports = ports[np.isin(place_of[stage, 0, :-1], (SAME_CHIP, ELSEWHERE)) & is_usable]
     place_of[stage, 1, :-1][is_stopped] = LEFT_OUT
     place_of[stage, :, :-1][:, (is_hidden | (is_stopped & ~is_wide)) & (is_wide | ~is_own)] = LEFT_OUT
-    return stage, place_of, ports, has_other_ports
+    return stage, place_of, ports, other_ports
 
 
 def _lost_at_switch(evidence: Evidence, fault: np.void, since: float, rate: float) -> tuple[np.ndarray, np.ndarray]:

@@ -7,7 +7,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_SIDE, SIDE, side_at
-from hopsight.localizer.inference.beside import Beside, links_beside
+from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.inference.neighbours import odds_of_hidden_links
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
@@ -100,7 +100,7 @@ def may_be_on_more_links(evidence: Evidence, weighing: Weighing, now: float) -> 
     if fault["slot"] >= BY_CHIP and evidence.links.is_unsettled(node):
         return True
     before = evidence.known.faults[node]
-    if before["rate"] and before["port"] == NONE and links_beside(evidence, fault, now) is Beside.losing:
+    if before["rate"] and before["port"] == NONE != fault["port"] and Findings(evidence, fault, now).may_be_wider:
         return True  # the wider fault goes on
     if any(_met_known_link(graph, link, weighing) for link in (before, *evidence.known.others[node])):
         return True

@@ -114,7 +114,7 @@ def _split(known: Known, fault: np.void, hops: np.ndarray, events: np.ndarray, s
     if events[is_here].sum() < LEAST_EVENTS or len(ports) < 2:
         return none
     lost = np.bincount(ports.searchsorted(hops["ports"][is_here, stage]), events[is_here], len(ports))
-    is_telling = (lost > 1.5) | shows_loss(known, ports)
+    is_telling = (lost > 1.5) | _shows_loss(known, ports)
     if fault["slot"] >= BY_CHIP:
         is_telling &= graph.chip[ports] == graph.chip[ports[lost.argmax()]]
     ports, lost = ports[is_telling], lost[is_telling]
@@ -148,7 +148,7 @@ def _pair_of(known: Known, wide: Weighing, hops: np.ndarray, port: int) -> Split
     )
     return (
         Split(math.inf, stage, ports.tolist())
-        if len(ports) == 2 and is_theirs and shows_loss(known, ports).all()
+        if len(ports) == 2 and is_theirs and _shows_loss(known, ports).all()
         else None
     )
 
@@ -161,8 +161,8 @@ def ports_beside(graph: Graph, port: int) -> np.ndarray:
     return on_chip if len(on_chip) > 1 else side
 
 
-def shows_loss(known: Known, ports: np.ndarray, beyond: float = 0.0) -> np.ndarray:
-    """Not a link that is in doubt, nor one whose losses would be put on a fault of over `beyond` at its far end."""
+def _shows_loss(known: Known, ports: np.ndarray) -> np.ndarray:
+    """Not a link that is in doubt, nor one whose losses would be put on a fault at its far end."""
     peers = known.places.graph.peer[ports]
-    is_hidden = (peers < len(known.faults)) & (known.faults["rate"][peers.clip(max=len(known.faults) - 1)] > beyond)
+    is_hidden = (peers < len(known.faults)) & (known.faults["rate"][peers.clip(max=len(known.faults) - 1)] > 0)
     return np.asarray((known.links["state"][ports] == State.passing) & ~is_hidden)

@@ -9,8 +9,8 @@ from hopsight.cluster.messages import HELD, LARGE, PINNED, SCATTERED, SLOW_HOST,
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, changed
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, hops_at, last_hops, take
-from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, ENTERING, LEAVING
-from hopsight.localizer.inference.beside import is_placed_at, keeps_to_one_neighbour
+from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES
+from hopsight.localizer.experiment.table import shared_stage
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, weigh_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.last_uplink import is_last_way_down
@@ -25,6 +25,7 @@ from hopsight.localizer.search.screen import LOUDER, QUIETER
 from hopsight.localizer.search.suspect import is_promising
 from hopsight.localizer.search.trial import Aim, Trial
 from hopsight.localizer.tuning import (
+    ACTIVE_S,
     CLEAR_ODDS,
     ENOUGH,
     GROSS_LOSS,
@@ -128,6 +129,27 @@ def may_be_worse_for_large(evidence: Evidence, weighing: Weighing) -> bool:
     return bool(lost * math.log(critical / fault["rate"]) - spared > -2 * CLEAR_ODDS)
 
 
+def _is_placed_at(fault: np.void, rows: np.ndarray) -> np.ndarray:
+    """For each row: whether its copies end just where the fault would end them."""
+    return np.asarray(hops_at(rows, rows["seen_at"] + (fault["mode"] == EATEN))["node"] == fault["node"])
+
+
+def _keeps_to_one_neighbour(evidence: Evidence, fault: np.void, now: float) -> bool:
+    """Whether all that a wide fault could lately have lost lies on the link to one neighbour, though its
+    other links were being probed in the same moments."""
+    rows, step, stage = evidence.log.after(now - ACTIVE_S), int(fault["mode"] == EATEN), shared_stage(fault)
+    rows = take(rows, could_lose(evidence.places, fault, rows) & _is_placed_at(fault, rows))
+    ports = np.unique(rows["path"]["ports"][np.arange(len(rows)), rows["seen_at"] + step, stage])
+    if len(ports) != 1 or ports[0] == NONE or evidence.site.graph.far_port[ports[0]] == NONE:
+        return False
+    probed = rows["probed"][:, step, :, :, PROBES].sum(axis=2).clip(RUN)
+    return bool(
+        rows["loss"]["events"]
+        @ np.log(probed[:, [fault["slot"], BY_SIDE + stage]].min(axis=1) / probed[:, BY_PORT + stage])
+        > RIVAL_ODDS
+    )
+
+
 def _may_be_own(evidence: Evidence, followed: Followed, lead: np.void, rows: np.ndarray) -> np.ndarray:
     """For each row: whether the fault could have lost it, were it to hit every class and size.
 
@@ -137,7 +159,7 @@ def _may_be_own(evidence: Evidence, followed: Followed, lead: np.void, rows: np.
     """
     fault = followed.fault
     wide, losses = changed(fault, traffic=ANY, sort=0), rows["loss"]
-    is_like = is_placed_at(wide, rows) | (losses["flags"] & TAIL == 0)
+    is_like = _is_placed_at(wide, rows) | (losses["flags"] & TAIL == 0)
     if fault["pattern"] == RANDOM and fault["rate"] < LOUD and lead["rate"] < GROSS_LOSS:
         is_like &= ~fits_a_policer(losses) | (losses["together"] == 1)
     elif fault["pattern"] == OUTAGE and followed.took_routed and lead["rate"] < GROSS_LOSS:
@@ -181,7 +203,7 @@ def note_recurrence(evidence: Evidence, trial: Trial, followed: Followed, weighi
     is_there = may_be_there(evidence.places, fault, rows) if is_narrow(fault) else np.ones(len(rows), bool)
     followed.is_elsewhere = trial.is_promising and _is_elsewhere(evidence, trial, followed, weighing, sought)
     is_unproved = trial.is_promising and weighing.margin < RIVAL_ODDS
-    if is_unproved and followed.took_several_links and keeps_to_one_neighbour(evidence, fault, trial.weighed_at):
+    if is_unproved and followed.took_several_links and _keeps_to_one_neighbour(evidence, fault, trial.weighed_at):
         followed.is_elsewhere, is_there[:] = True, False
     elif followed.is_short_of_odds and not trial.is_promising:  # nor one way's probes against the strays of all ways
         is_there &= could_lose(evidence.places, fault, rows)
