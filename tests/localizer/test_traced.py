@@ -8,16 +8,26 @@ from hopsight.localizer.search.traced import TracedFlows
 from hopsight.plan.site import Site
 from hopsight.topology.graph import DOWN
 
+LEAF = "leaf-0-0"
+
+
+def chosen(site: Site, *lost: tuple[str, str, str]) -> list[tuple[str, str, str]]:
+    """Of flows that were lost by those spines, leaves and ToRs, each to another NIC: those by which LEAF is tried."""
+    number, traced, losses = site.fabric.number, TracedFlows(site), np.zeros(len(lost), LOSS)
+    losses["flags"], losses["hops"], losses["outward_hops"], losses["nic"] = UNMARKED, 8, 4, range(len(lost))
+    for loss, names in zip(losses, lost, strict=True):
+        down = [number[name] for name in ("border-0", *names)]
+        loss["path"][:8] = down + down[::-1]
+    traced.add(losses, losses, 10.0)
+    return sorted(lost[nic] for nic, _ in traced.through(number[LEAF], Aim(DOWN, 0)))
+
 
 def test_none_leads_to_a_rack_that_loses_far_more_than_the_others(site: Site) -> None:
-    fabric, traced = site.fabric, TracedFlows(site)
-    tors = ["tor-0-0"] * 20 + ["tor-0-1", "tor-0-1", "tor-0-2", "tor-0-2"]
-    losses = np.zeros(len(tors), LOSS)
-    losses["flags"], losses["hops"], losses["outward_hops"] = UNMARKED, 8, 4
-    for number, (loss, tor) in enumerate(zip(losses, tors, strict=True)):
-        plane = int(number < 10)
-        down = [fabric.number[name] for name in ("border-0", f"spine-{plane}-{number % 2}", f"leaf-0-{plane}", tor)]
-        loss["path"][:8], loss["nic"] = down + down[::-1], fabric.rack_start[down[-1] - fabric.first_tor] + number % 2
-    traced.add(losses, losses, 10.0)
-    flows = traced.through(fabric.number["leaf-0-0"], Aim(DOWN, 0))
-    assert sorted(fabric.names[fabric.nic_switch[nic]] for nic, _ in flows) == tors[20:]
+    lossy = [(f"spine-{plane}-{spine}", f"leaf-0-{plane}", "tor-0-0") for plane in (0, 1) for spine in (0, 1)] * 5
+    others = [(spine, LEAF, tor) for spine in ("spine-0-0", "spine-0-1") for tor in ("tor-0-1", "tor-0-2")]
+    assert chosen(site, *lossy, *others) == others
+
+
+def test_a_link_that_lost_nearly_all_of_them_gets_no_more_than_another(site: Site) -> None:
+    by_bad, by_sound = ([(spine, LEAF, f"tor-0-{tor}") for tor in range(3)] for spine in ("spine-0-0", "spine-0-1"))
+    assert [spine for spine, _, _ in chosen(site, *by_sound, *by_bad * 4)].count("spine-0-0") <= len(by_sound)

@@ -15,7 +15,7 @@ from hopsight.topology.graph import DOWN, NONE, UP
 
 FLOWS_KEPT = 1 << 14  # derived: several seconds of what a large fleet's background loses
 MOST_FLOWS = 16  # derived: for one stream, so that each NIC's share of a suspect's probes fits under `nic_cap`
-LEAST_FLOWS = 3  # chosen: fewer would meet too few of a switch's links, and too few hosts
+LEAST_FLOWS = 3  # chosen: fewer would meet too few of a suspect's links, and too few hosts. One will do for a control
 
 Flows = tuple[tuple[int, int], ...]  # each one's NIC, by the fleet's number, and its key
 
@@ -52,7 +52,8 @@ class TracedFlows:
         return self._chosen[asked]
 
     def _choose(self, node: int, way: int, port: int, family: int, but: int) -> Flows:
-        """The latest, spread over its links, since most of those that were lost may have taken one."""
+        """Spread over its links, since most of those that were lost may have taken one. The very latest are always
+        among them, so that such a link is tried too."""
         graph, level = self._site.graph, self._site.graph.level[node] + 1
         legs, slots = np.divmod(np.flatnonzero(self._legs[level] == node), FLOWS_KEPT)
         neighbours = self._legs[level - 1 : level + 2 : 2, legs, slots]  # above, and below
@@ -65,9 +66,12 @@ class TracedFlows:
         newest = np.flatnonzero(is_like)[np.argsort((self._count - 1 - slots[is_like]) % FLOWS_KEPT)]
         for peers, links in zip(neighbours, np.diff(graph.sides[2 * node :][:3]).tolist(), strict=True):
             if port == NONE or graph.peer[port] not in peers:
-                newest = newest[_repeats_before(peers[newest]) < 2 * np.ceil(MOST_FLOWS / links)]
-        flows = dict(self._flows[slots[self._random.permutation(newest)[:MOST_FLOWS]]].tolist())
-        return tuple(flows.items()) if len(flows) >= LEAST_FLOWS else ()
+                runner_up = np.sort(np.bincount(peers[newest] + 1, minlength=2))[-2] if links > 1 else np.inf
+                most = min(2 * np.ceil(MOST_FLOWS / links), max(runner_up, 1))
+                newest = newest[_repeats_before(peers[newest]) < most]
+        self._random.shuffle(newest[LEAST_FLOWS:])
+        flows = dict(self._flows[slots[newest[:MOST_FLOWS]]].tolist())
+        return tuple(flows.items()) if len(flows) >= LEAST_FLOWS or but != NONE else ()
 
     def _are_to_lossy_racks(self, slots: np.ndarray) -> np.ndarray:
         """For each of those flows: whether its rack has lately lost far more other flows than is usual. Such racks give
