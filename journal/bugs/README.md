@@ -1043,6 +1043,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [XDP3](XDP3.md) | An analyzer takes ERSPAN that is addressed to another machine | other | `wire/test_xdp.py` |
 | [TWIN2](TWIN2.md) | One of two causes that look alike gets no page | late or missed | `lab/sim/test_look_alikes.py` |
 | [TWIN1](TWIN1.md) | Without IP-in-IP, a small fabric pages 1% loss of replies after 4 s | late or missed | `lab/sim/test_ecn.py` |
+| [TWIN4](TWIN4.md) | Without IP-in-IP, a dead spine's alert lists loopbacks that a border refused | wrong answer | `lab/sim/test_heavy_loss.py` |
 
 ## Shown to be no bug, or gone with their code (13)
 

@@ -85,6 +85,12 @@ def test_a_dead_spine_is_paged_where_packets_are_sprayed_and_no_switch_ends_ip_i
     assert pages({"spines_per_plane": 2}, NO_IP_IN_IP, SPRAYING, dead, duration=17) == ["spine-1-1"]
 
 
+@pytest.mark.parametrize("seed", [84400203, 84400207])
+def test_its_alert_lists_no_loopback_that_a_border_refused(seed: int) -> None:
+    dead = {"at": 6, "kind": "switch_down", "switch": "spine-1-1"}
+    assert pages({"spines_per_plane": 2}, NO_IP_IN_IP, SPRAYING, dead, duration=17, seed=seed) == ["spine-1-1"]
+
+
 @pytest.mark.parametrize("kind", ["switch_off", "mirror_off"])
 def test_one_that_only_falls_silent_there_is_not(kind: str) -> None:
     silent = {"at": 6, "kind": kind, "switch": "spine-1-1"}

@@ -111,9 +111,10 @@ def _with_rivals_spared(evidence: Evidence, weighing: Weighing, placed: np.ndarr
 
 
 def _may_have_been_refused(evidence: Evidence, weighing: Weighing) -> np.ndarray:
-    """Which losses are of loopbacks that were last copied by another switch, one that lets no loopback through."""
+    """Which losses are of loopbacks that were last copied by another switch, one that lets no loopback through.
+    That holds even while a link of it reads dead, since it would have stopped them all the same."""
     last = last_hops(weighing.rows)["node"]
-    is_at_other = (last != weighing.fault["node"]) & np.isin(last, evidence.refusing)
+    is_at_other = (last != weighing.fault["node"]) & ~evidence.can_loop[last]
     return np.asarray(is_at_other & policed.fits_a_policer(weighing.rows["loss"]))
 
 
