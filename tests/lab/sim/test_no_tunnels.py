@@ -14,8 +14,8 @@ NO_IP_IN_IP = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
 POLICED = {"at": 0, "kind": "mirror_limit", "switch": "*", "per_second": 20_000, "burst": 2000}
 
 
-def run(seconds: float, *events: dict, gear: dict = NO_IP_IN_IP, until_paged: bool = False) -> Record:
-    fields = {"duration": seconds, "fabric": FABRIC | {"erspan": 1}, "events": [gear, *events]}
+def run(seconds: float, *events: dict, gear: dict = NO_IP_IN_IP, until_paged: bool = False, **fabric: int) -> Record:
+    fields = {"duration": seconds, "fabric": FABRIC | {"erspan": 1} | fabric, "events": [gear, *events]}
     with every_fleet_is_large():
         simulation = Simulation(Scenario.model_validate(fields | {"cluster": {"analyzers": 1}}))
         alerts = simulation.ledger.alerts
@@ -103,3 +103,10 @@ def test_a_tors_page_needs_no_more_marked_losses_than_its_proof() -> None:
 def test_what_never_pages_does_not_though_its_rack_loses_that_both_ways() -> None:
     faults = [{"at": 1, "kind": "loss", "switch": f"tor-{n % 3}-{n}", "rate": 0.0002} for n in range(4)]
     assert {alert.severity for alert in run(16, POLICED, *faults).claims} == {"warning"}
+
+
+def test_three_stalled_hosts_hide_no_loss_on_the_way_to_the_rest_of_their_rack() -> None:
+    stalls = [{"at": 1, "kind": "host_stall", "host": f"host-1-3-{n}", "delay_ms": [200, 6000]} for n in range(3)]
+    fault = {"at": 3, "kind": "loss", "switch": "tor-1-3", "rate": 0.001, "direction": "down"}
+    record = run(13, POLICED, *stalls, fault, until_paged=True, hosts_per_tor=32)
+    assert [(alert.switch, alert.severity) for alert in record.claims][-1:] == [("tor-1-3", "critical")]

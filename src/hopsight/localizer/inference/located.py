@@ -206,7 +206,7 @@ def _had_controls(evidence: Evidence, node: int, side: int, sent_by: np.ndarray)
 
 
 def _are_beyond_hosts(weighing: Weighing, own: np.ndarray, by_host: np.ndarray, logged: np.ndarray) -> np.ndarray:
-    """Which of those losses are more than missing copies would make of the hosts' own. What one or two stalled hosts
+    """Which of those losses are more than missing copies would make of the hosts' own. What a few stalled hosts
     lose says nothing of the probes for the others, so those are also compared by themselves."""
     fault, losses, since = weighing.fault, weighing.rows["loss"], weighing.rows["at"][0]
 
@@ -222,7 +222,8 @@ def _are_beyond_hosts(weighing: Weighing, own: np.ndarray, by_host: np.ndarray, 
     nics, tors = lately["loss"]["nic"], hops_at(lately, lately["loss"]["outward_hops"])["node"]
     is_slow = (tors == fault["node"]) & (lately["loss"]["flags"] & SLOW_HOST > 0)
     slow, hit = np.unique(nics[is_slow]), np.unique(losses["nic"][by_host])
-    if len(slow) > LEAST_EVENTS / 2 or len(hit) < LEAST_EVENTS + len(slow):
+    are_few = len(slow) <= max(LEAST_EVENTS / 2, len(np.setdiff1d(hit, slow)) / WIDE_MARGIN)
+    if not are_few or len(hit) < LEAST_EVENTS + len(slow):
         return found
     return among(by_host & ~np.isin(losses["nic"], slow), take(lately, ~np.isin(nics, slow)))
 
