@@ -66,7 +66,8 @@ class TracedFlows:
         newest = np.flatnonzero(is_like)[np.argsort((self._count - 1 - slots[is_like]) % FLOWS_KEPT)]
         for peers, links in zip(neighbours, np.diff(graph.sides[2 * node :][:3]).tolist(), strict=True):
             if port == NONE or graph.peer[port] not in peers:
-                runner_up = np.sort(np.bincount(peers[newest] + 1, minlength=2))[-2] if links > 1 else np.inf
+                has_choice = links > 1 and (peers != NONE).any()  # no path names its prober
+                runner_up = np.sort(np.bincount(peers[newest] + 1, minlength=2))[-2] if has_choice else np.inf
                 most = min(2 * np.ceil(MOST_FLOWS / links), max(runner_up, 1))
                 newest = newest[_repeats_before(peers[newest]) < most]
         self._random.shuffle(newest[LEAST_FLOWS:])
