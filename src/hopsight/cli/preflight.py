@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
-UNTESTED = "mirror_untested", "beyond", "left_out"  # kinds of finding
+UNTESTED = "mirror_untested", "limit_untested", "beyond", "left_out"  # kinds of finding
 
 
 @app.command(rich_help_panel=PANEL)
@@ -38,6 +38,15 @@ def preflight(
         list[Path] | None, typer.Option(help="Or a pipe from `tcpdump -U -w - proto gre` at each analyzer.")
     ] = None,
     rate: Annotated[int, typer.Option(min=10, max=10_000, help="Probes a second, in all.")] = 1000,
+    limits: Annotated[
+        int | None,
+        typer.Option(
+            min=2000,
+            max=250_000,
+            metavar="RATE",
+            help="Also measure each mirror's limit, with up to so many probes a second. That overruns its policer.",
+        ),
+    ] = None,
     out: Annotated[Path | None, typer.Option(help="Write the topology here, with the mirrors as measured.")] = None,
     config_file: ConfigFile = None,
     as_json: AsJson = False,
@@ -47,6 +56,7 @@ def preflight(
 
     from hopsight.preflight.interfaces import Interfaces
     from hopsight.preflight.judge import judge
+    from hopsight.preflight.limits import measure_limits, seconds_for_each
     from hopsight.preflight.report import Report
     from hopsight.preflight.survey import Survey
     from hopsight.topology.addresses import families_of
@@ -74,6 +84,10 @@ def preflight(
         for survey in surveys:
             survey.run(wire, rate, show)
     report = Report.of_families({survey.family: judge(survey, described) for survey in surveys})
+    if limits:
+        seconds = math.ceil(len(surveys[0].switches) * seconds_for_each(limits))
+        print(f"Measuring the mirrors' limits, which takes up to {seconds:,} s.", file=sys.stderr)
+        measure_limits(surveys[0], wire, limits, report, may_lose_copies=bool(copies))
     if as_json:
         print(report.model_dump_json())
     else:

@@ -42,6 +42,10 @@ class Interfaces:
             threading.Thread(target=self._read, args=(pipe,), daemon=True).start()
         time.sleep(PIPE_START_S * bool(pipes))
 
+    @property
+    def now(self) -> float:
+        return time.monotonic()
+
     def _read(self, pipe: Path) -> None:
         try:
             for packet in read_pcap(pipe):

@@ -3,10 +3,10 @@
 from collections import Counter, defaultdict
 from itertools import pairwise
 
-from hopsight.preflight.mirrors import LEAST_OF_BURST, judge_mirrors
+from hopsight.preflight.mirrors import judge_mirrors
 from hopsight.preflight.probes import Probe, Test
 from hopsight.preflight.report import Report
-from hopsight.preflight.survey import BURST, Survey
+from hopsight.preflight.survey import BURST, LEAST_OF_BURST, Survey
 from hopsight.topology.dual_stack import FAMILIES, in_family
 from hopsight.topology.schema import TopologyFile
 from hopsight.wire.probe import ACK, RST, SYN

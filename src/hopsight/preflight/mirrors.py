@@ -6,13 +6,12 @@ from typing import Literal
 
 from hopsight.preflight.probes import Probe, Sighting, Test
 from hopsight.preflight.report import Report
-from hopsight.preflight.survey import BURST, ENTRY_TRIES, TRIES, Survey
+from hopsight.preflight.survey import BURST, ENTRY_TRIES, LEAST_OF_BURST, TRIES, Survey
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.schema import Mirror
 from hopsight.topology.watchable import some
 from hopsight.wire.probe import ACK, RST
 
-LEAST_OF_BURST = 0.8  # chosen: with more of a burst than this, what is missing may be chance
 LEAST_PASSED = (
     12  # chosen: probes to hosts; that none of their replies comes by a switch is then a chance of 1 in 20,000
 )

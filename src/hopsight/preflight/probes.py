@@ -25,6 +25,7 @@ class Test(Enum):
     link = auto()  # to a switch, on to its neighbour below, and back
     entry = auto()  # to a switch by a known port: from a neighbour, or from the prober
     burst = auto()
+    flood = auto()  # sent over and over, to find a mirror's limit
 
 
 class Sighting(NamedTuple):

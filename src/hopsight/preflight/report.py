@@ -19,6 +19,7 @@ class Report(BaseModel):
     findings: list[Finding] = []
     mirrors: dict[str, Mirror] = Field({}, description="as measured, where the topology says otherwise")
     macs: dict[str, str] = Field({}, description="likewise")
+    limits: dict[str, int] = Field({}, description="likewise, in copies a second, if they were measured")
 
     @classmethod
     def of_families(cls, reports: dict[int, "Report"]) -> "Report":
@@ -56,7 +57,9 @@ class Report(BaseModel):
     def applied_to(self, described: TopologyFile) -> TopologyFile:
         measured = described.model_copy(deep=True)
         for switch in measured.switches:
-            if found := self.mirrors.get(switch.name):  # its limit is not measured
+            if found := self.mirrors.get(switch.name):
                 switch.mirror = (switch.mirror or found).model_copy(update=found.model_dump(exclude={"limit"}))
+            if switch.mirror and switch.name in self.limits:
+                switch.mirror = switch.mirror.model_copy(update={"limit": self.limits[switch.name]})
             switch.mac = self.macs.get(switch.name, switch.mac)
         return measured

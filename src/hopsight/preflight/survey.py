@@ -14,18 +14,22 @@ from hopsight.topology.addresses import address_text, families_of, has_family
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import build_graph
 from hopsight.topology.reach import reach_of
-from hopsight.wire.layout import LAYOUTS
-from hopsight.wire.probe import MTU
+from hopsight.wire.layout import IPV6, LAYOUTS, layout_of
+from hopsight.wire.probe import ID_BYTES, MTU, TCP_BYTES
 
 TRIES = 3  # chosen: so that a probe or a copy that is lost by chance shows nothing
 ENTRY_TRIES = 12  # derived: a mirror that misses three copies in ten misses so many at one port in two million
 BURST = 100  # chosen: probes back to back. It is four of hopsight's own runs, and 7 kB
+LEAST_OF_BURST = 0.8  # chosen: with more of a burst than this, what is missing may be chance
 LEAST_TO_RACK = 24  # chosen: marked probes of each class, so that the switches of a small fabric meet enough replies
 AT_ONCE = 10
 SETTLE_S = 1.5  # chosen: the wait for the last answers and copies
 
 
 class Wire(Protocol):
+    @property
+    def now(self) -> float: ...
+
     def exchange(self, probes: list[bytes], seconds: float) -> tuple[list[bytes], list[bytes]]:
         """Sends the probes and waits. Returns what has come to the prober since the last call, and the copies."""
 
@@ -124,17 +128,36 @@ class Survey:
 
     def _send(self, probes: list[Probe], at_once: int) -> list[Probe]:
         for start in range(0, len(probes), at_once):
-            lot, token = probes[start : start + at_once], self._first_token + len(self.probes)
-            self.probes += lot
-            packets = [
-                probe.packet((token + at) % 2**32, self.fabric, self._layout, self._source, self.probing.port)
-                for at, probe in enumerate(lot)
-            ]
-            self._file(*self._wire.exchange(packets, len(lot) / self._rate))
+            packets = self.packets_of(probes[start : start + at_once])
+            self._file(*self._wire.exchange(packets, len(packets) / self._rate))
             self._progress(len(self.probes))
         if probes:
             self._file(*self._wire.exchange([], SETTLE_S))
         return probes
+
+    def packets_of(self, probes: list[Probe]) -> list[bytes]:
+        """Each gets the next token."""
+        token = self._first_token + len(self.probes)
+        self.probes += probes
+        return [
+            probe.packet((token + at) % 2**32, self.fabric, self._layout, self._source, self.probing.port)
+            for at, probe in enumerate(probes)
+        ]
+
+    def count_for(self, probe: Probe, answers: list[bytes], copies: list[bytes]) -> tuple[int, Counter[str]]:
+        """For a probe that was sent many times: its answers, and its copies by switch. Decoding is slow, so of the
+        copies that have one source and end alike, only one is decoded."""
+        answered, by_switch, alike = 0, Counter[str](), defaultdict[tuple[bytes, bytes], list[bytes]](list)
+        for packet, count in Counter(answers).items():
+            answered += count * any(self._probe_of(it) is probe for it in read_answer(packet, self.probing.port)[0])
+        for packet in copies:
+            source = packet[8:24] if layout_of(packet) == IPV6 else packet[12:16]
+            alike[source, packet[-TCP_BYTES - ID_BYTES :]].append(packet)
+        for packets in alike.values():
+            copy = self._decoder.decode(0, packets[0])
+            if copy and copy.token is not None and self._probe_of(copy.token) is probe:
+                by_switch[copy.switch] += len(packets)
+        return answered, by_switch
 
     def _probe_of(self, token: int) -> Probe | None:
         number = (token - self._first_token) % 2**32

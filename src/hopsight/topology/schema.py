@@ -24,6 +24,9 @@ def _as_number(value: object) -> object:
 Mac = Annotated[str, Field(pattern=r"^[0-9a-fA-F]{2}(:[0-9a-fA-F]{2}){5}$"), BeforeValidator(_with_colons)]
 
 
+LEAST_LIMIT = 1000  # copies a second
+
+
 class Mirror(Strict):
     erspan: Annotated[Literal[1, 2, 3], BeforeValidator(_as_number)] = 3
     # Egress copies gain a ToR's loss towards its hosts told apart from the hosts' own; by how much was not measured.
@@ -33,7 +36,7 @@ class Mirror(Strict):
     egress: Literal["none", "edge", "all"] = Field(
         "none", description="which leaving packets are copied too; `edge` is those for a host or a prober"
     )
-    limit: int | None = Field(None, ge=1000, le=10**9, description="the copies a second that its policer lets through")
+    limit: int | None = Field(None, ge=LEAST_LIMIT, le=10**9, description="the copies a second that its policer passes")
 
 
 class Switch(Named):
