@@ -5,7 +5,7 @@ import pytest
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.controls import outage_odds
 from hopsight.localizer.inference.look_alikes import is_like_a_deep_queue
-from hopsight.localizer.inference.patterns import FLOWS
+from hopsight.localizer.inference.patterns import FLOWS, OUTAGE
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.tuning import RIVAL_ODDS
 
@@ -51,3 +51,15 @@ def test_a_black_hole_of_routed_runs_must_be_told_from_one_as_an_outage_must(ben
     weighing = best_weighing(bench.evidence.known, bench.number[TOR], bench.rows_near(TOR))
     weighing.fault["pattern"] = FLOWS
     assert is_like_a_deep_queue(bench.evidence, weighing._replace(is_queueing=True), bench.now) == is_like
+
+
+def test_so_does_each_run_of_loopbacks_at_a_switch_that_makes_no_egress_copies(new_bench):
+    bench = new_bench(mirror_egress=False)
+    for _ in bench.rounds(2):
+        bench.drop(TOR, 1)
+        bench.send(bench.loopbacks(TOR)[:1], 20, run=2)
+        bench.drops.clear()
+        for large in (False, True):
+            bench.send(bench.loopbacks(TOR), 1500, run=2, large=large)
+    weighing = best_weighing(bench.evidence.known, bench.number[TOR], bench.rows_near(TOR))
+    assert weighing.fault["pattern"] == OUTAGE and not is_like_a_deep_queue(bench.evidence, weighing, bench.now)

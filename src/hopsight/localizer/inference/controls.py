@@ -134,11 +134,12 @@ def outage_odds(known, fault, logged, since, missing):
     Half of the short runs that a queue spoils in part lose their end, and at a ToR so do those that a host cuts, if its
     egress copies are `missing`. Those count as far as they are more than the hosts' share.
 
-    A queue has a new chance to spare each run, even in one moment, so each counts. But where many copies are missing,
-    those that it spoils in part may go unseen, and the runs of one moment count as one.
+    A queue has a new chance to spare each run, even in one moment, so each counts. But where the switch's mirror misses
+    many copies, those that it spoils in part may go unseen, and the runs of one moment count as one.
 
     A run that another switch's known fault may have lost is left out, unless that is far less likely than this one."""
     odds = by_ends = ends = by_hosts = 0.0
+    is_lossy = min(missing, known.missing[fault["node"], :, ANY_COPY].max()) >= LOSSY_MIRROR
     for row in logged:
         loss, hop = row["loss"], row["path"][row["seen_at"]]
         may_be_hosts = hop["weights"][HOST] > 0.5
@@ -148,7 +149,7 @@ def outage_odds(known, fault, logged, since, missing):
         if hop["weights"][SHOWN] < 0.5 or known_rate(known, row, fault["node"]) > STRAY_SHAPE * fault["rate"]:
             continue
         whole = DEEPEST_DROP ** loss["arrived"] / (1 - (1 - DEEPEST_DROP) ** loss["arrived"])
-        runs = loss["probes"] / loss["together"] if missing < LOSSY_MIRROR else loss["events"]
+        runs = loss["events"] if is_lossy else loss["probes"] / loss["together"]
         if loss["together"] == loss["arrived"]:
             odds -= runs * math.log(whole)
         elif 2 * loss["together"] >= loss["arrived"] and (loss["nic"] >= 0 or loss["flags"] & SCATTERED):
