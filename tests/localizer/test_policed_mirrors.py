@@ -11,6 +11,7 @@ from hopsight.localizer.inference.patterns import OUTAGE
 from hopsight.localizer.search.leads import aim_at
 from hopsight.localizer.search.stopping import has_enough
 from hopsight.localizer.search.trial import Aim, Stage, Trial
+from hopsight.localizer.tuning import LIMIT_S
 from hopsight.plan.rounds import RUN, SWITCHES
 from hopsight.topology.graph import BOUNCE, DOWN, NONE
 
@@ -98,6 +99,53 @@ def test_repeats_are_cut_only_if_they_help_to_overrun_a_mirror(bench, probes, lo
     bench.evidence.mirrors.shares[node], bench.evidence.baselines.rates[node, DOWN] = 0.6, probes
     bench.evidence.policers.note_overrun(node, loss, bench.now)
     assert bench.watch.dispatcher.orders([], bench.now).few_repeats == are_few
+
+
+@pytest.mark.parametrize(("repeated", "are_few"), [(0, False), (150, True)])
+def test_nor_for_a_loud_loss_of_which_few_are_being_repeated(new_bench, repeated, are_few):
+    """Such as that of one link, or one that is misread while an analyzer is away."""
+    bench = new_bench(searching=True)
+    node, bench.missing[LEAF] = police(bench, LEAF, 17_000), 0.6
+    bench.watch.trials.count_afresh(Trial(node, Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
+    bench.drop(LEAF, 0.05)
+    for _ in bench.rounds(0.75):
+        bench.evidence.policers.hear("analyzer-1", np.full(len(bench.site.fabric), 10_000 * HEALTH_S), bench.now)
+        bench.evidence.baselines.rates[node, DOWN] = 20_000
+        for large in (False, True):
+            bench.send(bench.loopbacks(LEAF), 60, large=large)
+        bench.lose_unmarked(bench.loopbacks(LEAF), repeated)
+    assert bench.watch.dispatcher.orders([], bench.now).few_repeats == are_few
+
+
+def police_level(bench, rate: float = 20_000) -> dict[str, float]:
+    policed = dict.fromkeys(("tor-0-0", "tor-0-1", "tor-1-0", "tor-1-1", "tor-2-0"), rate)
+    for switch in policed:
+        police(bench, switch, 0.85 * rate)
+    return policed
+
+
+def test_late_reports_and_a_dead_analyzers_last_one_do_not_raise_the_expected_limit(bench):
+    policers, policed = bench.evidence.policers, police_level(bench)
+    rates = np.array([policed.get(name, 100) for name in bench.site.fabric.names])
+    for analyzer, share, at in (("dead", 0.25, 0), ("live", 0.25, 0), ("live", 0.5, 1.1), ("live", 0.8, 1.9)):
+        policers.hear(analyzer, share * rates, bench.now + at)
+        policers.review(bench.now + at)
+    assert policers.copy_limits[bench.number["tor-3-3"]] == pytest.approx(20_000, rel=0.01)
+
+
+@pytest.mark.parametrize(
+    ("misread", "passed", "limit"), [(6000, 20_000, 20_000), (30_000, 20_000, 20_000), (6000, 6000, 6000)]
+)
+def test_a_mirror_that_passes_what_its_level_does_has_that_limit(bench, misread, passed, limit):
+    node = police(bench, "tor-3-3", misread)
+    report_copies(bench, police_level(bench) | {"tor-3-3": passed})
+    assert bench.evidence.policers.copy_limits[node] == pytest.approx(limit, rel=0.05)
+
+
+def test_a_level_is_still_expected_to_be_policed_after_a_minute_without_an_overrun(bench):
+    report_copies(bench, police_level(bench))
+    bench.evidence.policers.review(bench.now + 2 * LIMIT_S)
+    assert bench.evidence.policers.copy_limits[bench.number["tor-3-3"]] == 20_000
 
 
 def test_without_egress_copies_a_tor_that_loses_probes_for_its_hosts_gets_loopbacks_too(new_bench):

@@ -156,7 +156,7 @@ class Evidence:
         long = [tor for tor in self.starved.unreached(STRAGGLING_S, math.inf) if not self.can_loop[tor]]
         in_time = self._stragglers.left_out(analyzer, copies, self.newly_unreached(), now)
         self.mirrors.hear(self._stragglers.lone_left_out(in_time, long), now)
-        self.policers.hear(analyzer, copies)
+        self.policers.hear(analyzer, copies, now)
         self.baselines.lapses.hear_analyzer(analyzer, bool(copies.any()), now)
 
     def newly_unreached(self) -> list[int]:

@@ -53,7 +53,8 @@ LOOPBACKS, COPIES, REPLIES = range(3)
 TAILS, OTHERS = range(2)  # runs that lost their ends, and those that lost other probes
 LEAST_TAILS = 1.5  # chosen: with more between two reviews, a known policer is being overrun
 LEAST_ALIKE = 2  # chosen: policed mirrors of one level, from which the others are expected to be so too
-ALIKE_MARGIN = 1.5  # derived: a policer that saves a tenth of a second passes a fifth more in one report
+ALIKE_MARGIN = 1.5  # chosen: a mirror that has passed so many times what those do has another limit, or none
+ALIKE_S = 15 * LIMIT_S  # chosen: for so long a policed mirror counts among those. One that is kept under shows nothing
 MOST_ECHO = 0.5  # chosen: what one cut run counts against a policer at the hop before
 
 
@@ -72,7 +73,8 @@ class Policers:
         self._most = np.zeros((3, site.nodes))  # that has been seen to pass, fading
         self._least = np.array(LEAST_LIMITS, float)[:, None].repeat(site.nodes, axis=1)
         self._least[REPLIES, site.fabric.first_tor : len(site.fabric)] *= np.diff(site.fabric.rack_start)
-        self._copies: dict[str, np.ndarray] = {}  # in each analyzer's last report
+        self._copies: dict[str, np.ndarray] = {}  # a second, by each analyzer's last report
+        self._heard_at: dict[str, float] = {}
         self.met_at = np.full((3, site.nodes), -np.inf)  # when each policer was first met
         self._kept_up_at = np.full(site.nodes, now)  # when its mirror last missed few copies
         self.dropping_at = np.full((3, site.nodes), -np.inf)  # when each known policer last cut runs short
@@ -82,15 +84,15 @@ class Policers:
         self._tails_before, self._looped_before = np.zeros((3, site.nodes)), np.zeros(site.nodes)  # at the last review
         stated = np.pad(site.fabric.stated_limits, (0, site.nodes - len(site.fabric)))
         self._stated = np.where(stated > 0, stated, np.inf)  # of each mirror, by the topology
-        self._expected = np.full(site.nodes, np.inf)  # of each mirror whose limit is not known
-        self._most_copies = np.zeros(len(site.fabric))  # a second, from any mirror, since its limit was forgotten
+        self._expected = np.full(site.nodes, np.inf)  # of each mirror that seems set up as its level is
+        self._most_copies = np.zeros(len(site.fabric))  # a second, from each mirror, since it was last overrun for long
         self.overrun_at = -math.inf  # when the repeats of a switch's losses last helped to overrun its mirror
 
     @property
     def copy_limits(self) -> np.ndarray:
         """For each node, the copies a second to keep under. Unlike `limits`, these explain no missing copy."""
-        is_known = np.isfinite(known := np.minimum(self.limits[COPIES], self._stated))
-        return np.where(is_known, known, self._expected)
+        is_alike = np.isfinite(self._expected) & np.isinf(self._stated)
+        return np.where(is_alike, self._expected, np.minimum(self.limits[COPIES], self._stated))
 
     def take_over(self, old: "Policers", nodes: np.ndarray) -> None:
         """Probes that keep under a limit do not show it. `nodes` has the number here of each of that one's, if any."""
@@ -112,8 +114,12 @@ class Policers:
         where = np.where(is_routed, REPLIES, LOOPBACKS), nodes, np.where(rows["fate"] == END, TAILS, OTHERS)
         np.add.at(self._lost, where, is_routed | is_once)
 
-    def hear(self, analyzer: str, copies: np.ndarray) -> None:
-        self._copies[analyzer] = copies
+    def hear(self, analyzer: str, copies: np.ndarray, now: float | None = None) -> None:
+        """A busy analyzer's reports come late, and are of a longer time. A dead one's copies go to the others."""
+        at = self._reviewed_at if now is None else now
+        seconds = min(max(at - self._heard_at.get(analyzer, at), HEALTH_S), 2 * HEALTH_S)
+        self._copies[analyzer], self._heard_at[analyzer] = copies / seconds, at
+        self._copies = {name: it for name, it in self._copies.items() if at - self._heard_at[name] < 2 * HEALTH_S}
 
     def note_policing(self, switch: int) -> None:
         """It takes whole runs, as one does that is far overrun."""
@@ -121,10 +127,11 @@ class Policers:
         self._tails_before[LOOPBACKS, switch] = self._lost[LOOPBACKS, switch, TAILS]
         self._takes_whole[LOOPBACKS, switch] = True
 
-    def note_overrun(self, switch: int, loss: float, now: float) -> bool:
+    def note_overrun(self, switch: int, loss: float, now: float, repeated: float = math.inf) -> bool:
         """For a suspect that seems to lose that share. Its mirror can be so overrun that no run shows a tail. If it
         passes many copies and misses more, it is taken to be policed. Returns whether the repeats of what it loses
-        help to overrun it. Those are then cut in the whole fleet, at the cost of its coverage."""
+        help to overrun it. Those are then cut in the whole fleet, at the cost of its coverage. So a cut begins only if
+        enough lost probes a second are in fact being `repeated` through it."""
         if (missing := self._mirrors.shares[switch, :, ANY_COPY].min()) < 1 / 2:
             return False
         if (passing := self._passing(np.array([switch]), now)[COPIES, 0]) <= LEAST_LIMITS[COPIES]:
@@ -133,7 +140,8 @@ class Policers:
             self.limits[COPIES, switch], self._most[COPIES, switch] = LIMIT_SHARE * passing, passing
             self._growth[COPIES, switch], self.policed_at[COPIES, switch] = LIMIT_GROWTH[0], now
         loss /= max(1 - missing, TINY_SHARE)  # it reads too low by at least the copies that are missing
-        if loss < LOUD or loss * self._baselines.rates[switch].sum() * REPEAT_RUN < TINY_SHARE * passing:
+        repeated = math.inf if now - self.overrun_at < SILENT_S else repeated  # few are, while they are cut
+        if loss < LOUD or min(loss * self._baselines.rates[switch].sum(), repeated) * REPEAT_RUN < TINY_SHARE * passing:
             return False
         self.overrun_at = now
         return True
@@ -163,8 +171,7 @@ class Policers:
             tallies[:, [what, FOR_LARGE + what]] = 0
         due, missed = (tallies[:, what] + tallies[:, FOR_LARGE + what] for what in (DUE, MISSED))
         tallies[:, [DUE, MISSED, FOR_LARGE + DUE, FOR_LARGE + MISSED]] = 0
-        is_forgotten = np.isfinite(self.limits) & (now - self.policed_at > LIMIT_S)
-        self.limits[is_forgotten], self._most_copies[is_forgotten[COPIES, : len(self._most_copies)]] = np.inf, 0
+        self.limits[now - self.policed_at > LIMIT_S] = np.inf
         lost[COPIES, now - self.met_at[COPIES] < 2 * RECENT_S, TAILS] = 0  # these were sent before its limit was known
         is_cutting = lost[..., TAILS] - self._tails_before > LEAST_TAILS
         is_policing = (lost[..., TAILS] > LEAST_EVENTS - 1 + 2 * lost[..., OTHERS]) & (now - self.policed_at > RECENT_S)
@@ -188,23 +195,27 @@ class Policers:
         if len(full := np.flatnonzero(np.isfinite(self.limits[COPIES]) & (now - self._kept_up_at > 2 * HEALTH_S))):
             self._most[COPIES, full] = self._passing(full, now)[COPIES]
             passing = np.maximum(self._most[COPIES, full], self._least[COPIES, full])
-            self.limits[COPIES, full] = np.minimum(self.limits[COPIES, full], passing)
-        self._expect_limits()
+            self.limits[COPIES, full], self._most_copies[full] = np.minimum(self.limits[COPIES, full], passing), 0
+        self._expect_limits(now)
         lost *= math.exp(-seconds / SILENT_S)
         tallies[:, LOOPED] *= math.exp(-seconds / RECENT_S)
         self._tails_before[:], self._looped_before[:] = lost[..., TAILS], tallies[:, LOOPED]
 
-    def _expect_limits(self) -> None:
-        """It takes an overrun to learn a mirror's limit, and that spoils its trial's count. But the switches of a level
-        are mostly set up alike. So each is expected to pass what the policed ones do, unless as many passed more."""
-        most, levels, is_known = self._most_copies, self._site.fabric.level, np.isfinite(self.limits[COPIES])
-        np.maximum(most, sum(self._copies.values()) / HEALTH_S, out=most)
-        self._expected[:], is_known = np.inf, is_known[: len(most)]
-        for level in np.flatnonzero(np.bincount(levels[is_known]) >= LEAST_ALIKE).tolist():
-            passed, is_open = most[(levels == level) & is_known], (levels == level) & ~is_known
-            is_beyond = is_open & (most > ALIKE_MARGIN * (usual := max(np.median(passed), LEAST_LIMITS[COPIES])))
-            if is_beyond.sum() < len(passed):
-                self._expected[np.flatnonzero(is_open & ~is_beyond)] = usual
+    def _expect_limits(self, now: float) -> None:
+        """It takes an overrun to learn a mirror's limit, which spoils its trial's count, and one reading may be far
+        out. But the switches of a level are mostly set up alike. So each is expected to pass what the policed ones do,
+        unless it has shown otherwise, or as many passed more. A few of those do not outweigh its own reading."""
+        most, levels = self._most_copies, self._site.fabric.level
+        is_known = np.isfinite(self.limits[COPIES, : len(most)])
+        most[self.met_at[COPIES, : len(most)] == now] = 0  # its policer may be new
+        np.maximum(most, sum(self._copies.values()), out=most)
+        self._expected[:], was_policed = np.inf, now - self.policed_at[COPIES, : len(most)] < ALIKE_S
+        for level in np.flatnonzero(np.bincount(levels[was_policed]) >= LEAST_ALIKE).tolist():
+            passed, is_there = most[(levels == level) & was_policed], levels == level
+            is_beyond = is_there & (most > ALIKE_MARGIN * (usual := max(np.median(passed), LEAST_LIMITS[COPIES])))
+            has_own = is_known & ((most < LIMIT_SHARE * usual) | (len(passed) <= LEAST_EVENTS))
+            if (is_beyond & ~was_policed).sum() < len(passed):
+                self._expected[np.flatnonzero(is_there & ~is_beyond & ~has_own)] = usual
 
     def _bound_loopbacks(self, overrun: np.ndarray, seconds: float, now: float) -> None:
         """Those switches pass no more than the marked loopbacks that they just did, and all of the baseline's."""
@@ -224,6 +235,7 @@ class Policers:
         most = np.maximum(most * math.exp(-seconds / LIMIT_S), passing)
         ceiling = np.maximum(np.maximum(LIMIT_GROWTH[0] * most, least), limits)
         limits = np.minimum(limits * growth**seconds, ceiling)
+        limits[COPIES] = np.maximum(limits[COPIES], LIMIT_SHARE * passing[COPIES])  # it may have been read too early
         limits[is_policing] = np.maximum(np.minimum(most[is_policing], before), passing[is_policing]) * LIMIT_SHARE
         most[is_policing] = np.minimum(most[is_policing], np.maximum(2 * passing[is_policing], least[is_policing]))
         is_again = np.isfinite(before) & (passing[is_policing] > LIMIT_SHARE**2 * before)
@@ -239,7 +251,7 @@ class Policers:
         # The baseline's come singly, so each has as good a chance as the first of a run.
         passing[LOOPBACKS] = passed + self._baselines.looped[nodes] * np.minimum(passed / (runs + 1), 1)
         is_switch = nodes < len(site.fabric)
-        passing[COPIES, is_switch] = sum(copies[nodes[is_switch]] for copies in self._copies.values()) / HEALTH_S
+        passing[COPIES, is_switch] = sum(copies[nodes[is_switch]] for copies in self._copies.values())
         passing[REPLIES] = places.rates(places.first[nodes] + WAY + UP, now)[:, ~is_pinned, PROBES].sum(axis=1)
         is_tor = is_switch & (nodes >= site.fabric.first_tor)
         passing[REPLIES, is_tor] += self._baselines.replies()[nodes[is_tor] - site.fabric.first_tor]

@@ -1,6 +1,6 @@
 """Lets a rack's unmarked probes help to show that its ToR's proved loss is due a page.
 
-A policed mirror leaves a ToR about five marked losses a second where no loopback goes. A page needs about twice as many
+A policed mirror leaves a ToR about five marked losses a second of probes to hosts. A page needs about twice as many
 as a proof, and by chance some take over 10 s. The baseline and its boosts lose several times as many, though no copy
 shows where. If nearly all of the marked losses of that rack's probes were at one way through the ToR, so were those.
 """
@@ -29,14 +29,15 @@ MOST_ODDS = 6.0
 
 def with_rack_loss(evidence: Evidence, bounds: LossBounds, trial: Trial, weighing: Weighing, proof: Proof) -> Proof:
     fault, tor, site = proof.fault, trial.node, evidence.site
-    is_scarce = not evidence.can_loop[tor] and np.isfinite(evidence.policers.copy_limits[tor])
+    is_scarce = np.isfinite(evidence.policers.copy_limits[tor])
     if not is_scarce or proof.is_critical or fault["pattern"] != RANDOM or fault["port"] != NONE:
         return proof
     marked = evidence.log.since(trial.first_row)
     is_to_rack = (marked["loss"]["nic"] >= 0) & (hops_at(marked, marked["loss"]["outward_hops"])["node"] == tor)
     at_rack = marked["loss"]["probes"] @ (is_to_rack & (marked["loss"]["flags"] < SLOW_HOST))
-    own = np.bincount(weighing.own_hops["way"], weighing.rows["loss"]["probes"] * weighing.shares).max()
-    if not at_rack or own < LARGE_SHARE * at_rack:
+    lost_here, is_routed = weighing.rows["loss"]["probes"] * weighing.shares, weighing.rows["loss"]["nic"] >= 0
+    own = np.bincount(weighing.own_hops["way"], lost_here * is_routed).max()
+    if not at_rack or own < LARGE_SHARE * at_rack or own < lost_here @ ~is_routed:
         return proof
     is_hit = (np.arange(site.classes) == fault["traffic"]) | (fault["traffic"] == ANY)
     since, probes = bounds.sent_to_rack(tor, trial.began_at)

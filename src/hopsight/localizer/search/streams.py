@@ -255,7 +255,7 @@ class Streams:
         if lead is None:
             return bool(turned[PROBES] * SOUGHT[LOUDER] < CLEAR_ODDS)
         due = turned[RUNS if lead["pattern"] == OUTAGE else PROBES] * min(lead["rate"], LOUD)
-        return bool(due <= CLEAR_ODDS and (is_unseen or lead["slot"] == BY_WAY))
+        return bool(due <= CLEAR_ODDS * (1 + is_unseen) and (is_unseen or lead["slot"] == BY_WAY))
 
     def _most_rate(self, trial: Trial, now: float) -> float:
         budget = self._trials.budget

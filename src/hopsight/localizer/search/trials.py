@@ -346,7 +346,8 @@ class Trials(dict[int, Trial]):
             return
         is_loud = weighing and weighing.supposed_rate > LOUD and weighing.fault["events"] > ENOUGH / 2
         if weighing and (is_loud or (evidence.policers.are_any_known and is_promising(weighing.fault))):
-            is_swamped = evidence.policers.note_overrun(node, weighing.supposed_rate, now)
+            repeated = evidence.flows.lost_through(node, now - RECENT_S)["loss"]["probes"].sum() / RECENT_S
+            is_swamped = evidence.policers.note_overrun(node, weighing.supposed_rate, now, repeated)
             if is_swamped and trial.fault is None and now - trial.staged_at < ACTIVE_S / 2:
                 self.count_afresh(trial, now)  # few of its losses could be placed, so its rate would read far too low
                 trial.lead = weighing.fault
