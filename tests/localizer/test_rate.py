@@ -6,7 +6,7 @@ import pytest
 from hopsight.base.records import Loss, Part
 from hopsight.localizer.events import Events
 from hopsight.localizer.experiment.findings import Findings
-from hopsight.localizer.search.trial import Aim
+from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN
 
 LEAF, SPINE = "leaf-3-0", "spine-0-0"
@@ -187,3 +187,19 @@ def test_a_few_losses_that_are_all_of_small_probes_do_not_give_the_rate_of_those
         bench.drop(SPINE, 1, behind="border-*")
         bench.send(route, 1, run=1)
     assert read(bench, SPINE, 0.001).estimate < 0.001
+
+
+def test_losses_that_were_read_just_before_a_trial_opened_have_no_probes_and_do_not_count(bench):
+    """A standby opens its trial when the owner's probes are already being lost."""
+    node, routes = bench.number[SPINE], bench.loopbacks(SPINE)
+    bench.drop(SPINE, 0.02, behind="border-*")
+    bench.evidence.places.is_tried[node] = False
+    for _ in bench.rounds(0.125):
+        bench.waits_s = 0.25  # a few that were sent as early are told of later
+        bench.send(routes, 15, large=True)
+        bench.waits_s = 0.0
+        bench.send(routes, 150, large=True)
+    bench.watch.trials.count_afresh(Trial(node, Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
+    bench.probe(routes, seconds=0.5, rate=6000)
+    loss = read(bench, SPINE, 0.02)
+    assert loss.low < 0.02 < loss.high < 0.04

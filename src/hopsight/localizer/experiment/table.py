@@ -77,8 +77,8 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
     since = min(now - SPAN_S, max(evidence.history.counted_since[node], now - QUIET_S))
     since = max(since, passages.whole_since, evidence.log.since(0)["at"][0] if evidence.log.first else since)
     moment_s, crossed = max((now - since) / MOMENTS, MOMENT_S), passages.of(node, since)
-    # Probes are counted only while the switch is tried, and losses always are.
-    crossed = take(crossed, crossed["at"] >= (tried_since := evidence.history.tried_since[node]))
+    # Probes are counted only while the switch is tried, and losses always are. A pass reads, and then opens trials.
+    crossed = take(crossed, crossed["at"] > (tried_since := evidence.history.tried_since[node]))
     since = crossed["sent_by"].min(initial=now)
     moments = int((now - since) / moment_s) + 1
     counts = np.zeros((COUNTS, moments, LEFT_OUT + 1, WAYS, evidence.site.classes, 2, 2))
@@ -86,7 +86,7 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
     own_rate = crossed["known_rate"].max(initial=evidence.known.faults["rate"][node])
     loudest = max(fault["rate"], least_rate, own_rate * (not _other_faults(evidence, fault)))
     rows, numbers = _lost_at_switch(evidence, fault, since, loudest)
-    rows, numbers = take(rows, rows["at"] >= tried_since), numbers[rows["at"] >= tried_since]
+    rows, numbers = take(rows, rows["at"] > tried_since), numbers[rows["at"] > tried_since]
     hops, losses = hops_at(rows, numbers), rows["loss"]
     lately = (take(each, each["sent_by"] > now - SILENT_S / 2) for each in (crossed, rows))  # if its fault is new
     worse = [_far_worse_link(evidence.site.graph, fault, *some) for some in ((crossed, rows), lately)]
