@@ -1,9 +1,10 @@
-"""Where the probes leave two causes open, an alert lists both; and it does not stand for a later fault."""
+"""An alert says no more than the probes have shown, and does not stand for a later fault."""
 
 from hopsight_lab.checks import paging
-from hopsight_lab.scenario.schema import Scenario
+from hopsight_lab.scenario.schema import Scenario, load_scenario
 from hopsight_lab.sim.findings import findings_of
 from hopsight_lab.sim.simulation import Simulation
+from tests.lab.sim.test_cut_seeds import SCENARIOS
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
 
@@ -40,3 +41,8 @@ def test_a_switch_that_was_listed_as_a_cause_pages_for_a_fault_that_begins_long_
     assert ("fault", "leaf-0-0") in {(cause.kind, *cause.switches) for cause in first.either.causes}
     assert any(alert.grew for alert in later)
     assert not findings_of(record, [paging.growth_is_said]).problems
+
+
+def test_a_shut_link_is_not_paged_beside_a_spine_whose_heavy_loss_goes_with_size() -> None:
+    record = Simulation(load_scenario(SCENARIOS / "shut-link-beside-bit-errors.yaml")).run(until=8)
+    assert {alert.switch for alert in record.claims} == {"spine-1-0"}

@@ -40,6 +40,7 @@ from hopsight.localizer.tuning import (
     COPY_MARGIN,
     DEAD_ODDS,
     DEAD_SHARE,
+    GROSS_LOSS,
     LARGE_SHARE,
     LEAST_EVENTS,
     QUIET_S,
@@ -72,6 +73,7 @@ class Links:
         self.troubled = np.zeros(0, np.int64)  # the ports that are not passing
         self._fresh: set[int] = set()
         self._crossed, self.steady = CrossedUplinks(places), SteadyLinks(site)
+        self._was_loud = np.zeros(site.nodes, bool)  # its known fault has taken much, and goes on
         self._dead_since: dict[int, float] = {}
         self.tries = np.zeros(len(self.table), np.int32)  # the reviews that found new deaths, since one last passed
         # For each node: no host is below it, so no routed probe can show whether a link to it is dead or shut.
@@ -161,6 +163,7 @@ class Links:
         """It clears the columns of `tallies` that it reads. `has_late_replies` is for each rack. `faults` is for each
         node: the share of probes that it is known to drop with their copies."""
         self._inherit_shut(now)
+        self._was_loud = (faults > GROSS_LOSS) | (self._was_loud & (faults > 0))
         first = np.where(self._unanswered_since > self._replied_at, self._unanswered_since, np.inf)
         self._unanswered_since = np.where(self.reached_at > self._replied_at, first.clip(max=self.reached_at), np.inf)
         ports = np.union1d(self.troubled, np.array([*self._fresh], np.int64))
@@ -399,6 +402,11 @@ class Links:
         # One that is shut is not likely to have come back dead just now, unless it went unwatched until lately.
         beside_loud[(links["state"] == State.shut) & ~np.isin(ports, [*self._retried_until])] = 0
         is_beside_loud = (lossy > 0) & (lossy < working)
+        # A fault that goes with size reads as mild whenever its probes are small, and still takes the routed ones.
+        for at in np.flatnonzero((links["state"] == State.shut) & (lossy == 0) & self._was_loud.any()):
+            peers = graph.peer[ports_of(graph, owner[at], side[at])]
+            if self._was_loud[peers[(peers < len(faults)) & (peers != graph.peer[ports[at]])]].any():
+                odds[at] = min(odds[at], 0)
         # A death may be told of a review or two after its probe was counted, so no one review may turn a link.
         most = np.where(is_beside_loud | (links["state"] >= State.shut), DEAD_ODDS / 2, np.inf)
         is_unseen = links["unseen"] > links["dying"] / 2  # what hosts lose then seems to die on any link that is shut
