@@ -202,4 +202,4 @@ def test_losses_that_were_read_just_before_a_trial_opened_have_no_probes_and_do_
     bench.watch.trials.count_afresh(Trial(node, Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
     bench.probe(routes, seconds=0.5, rate=6000)
     loss = read(bench, SPINE, 0.02)
-    assert loss.low < 0.02 < loss.high < 0.04
+    assert loss.low < 0.02 < loss.high and 0.02 / 1.5 < loss.estimate < 0.02 * 1.5
