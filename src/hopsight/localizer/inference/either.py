@@ -44,7 +44,7 @@ def of_proof(evidence: Evidence, fault: np.void, rows: np.ndarray, hops: np.ndar
             node >= site.fabric.first_tor and evidence.is_missed[node],
         )
         is_unreached = (is_missed or _is_lifeless_tor(evidence, node, now)) and node not in evidence.starved.tors
-        if port == NONE and fault["mode"] == EATEN and (is_unreached or _is_only_way_in(evidence, node, now)):
+        if port == NONE and fault["mode"] == EATEN and (is_unreached or _is_only_way_in(evidence, node)):
             return causes.or_dead_links(site, either, node, graph.peer[ports_of(graph, node, UPPER)].tolist())
         if either:
             return causes.or_dead_links(site, either, node, [graph.peer[uplink]]) if is_link else either
@@ -115,15 +115,13 @@ def _is_lifeless_tor(evidence: Evidence, node: int, now: float) -> bool:
     return bool(node >= site.fabric.first_tor and (is_silent or evidence.lifeless_at[node] > now - ACTIVE_S))
 
 
-def _is_only_way_in(evidence: Evidence, node: int, now: float) -> bool:
-    """For a switch that nothing passes: whether no probe can get round it, to try it from below."""
+def _is_only_way_in(evidence: Evidence, node: int) -> bool:
+    """For a switch that nothing passes: whether it has no twin, by which probes could try it from below."""
     graph = evidence.site.graph
     if node >= evidence.site.fabric.first_tor or not graph.level[node] or node not in evidence.lifeless:
         return False
     below = graph.peer[ports_of(graph, node, LOWER)]
-    ways = [port for lower in below[below < len(evidence.site.fabric)] for port in ports_of(graph, lower, UPPER)]
-    twins = np.setdiff1d(graph.peer[ways], node)
-    return bool(len(ways) and (evidence.mirrors.passed_at[twins] < now - SILENT_S).all())
+    return {len(ports_of(graph, lower, UPPER)) for lower in below[below < len(evidence.site.fabric)]} == {1}
 
 
 def _was_looped(evidence: Evidence, node: int) -> bool:
