@@ -454,3 +454,6 @@ Two tests of `test_no_tunnels` asked that ToRs read `healthy` where no switch en
 | `test_repair_desk`, an import that is cut short | it also demands that no label was changed | stricter |
 | `test_largest_requests` | it has usual values for the new route's fields | yes |
 | `test_stored_plans` | it gives `Targets.of` the plan once, and not once for each probe. The assertion is the same | yes |
+
+A new test of `test_no_tunnels` asked that the first alert of each of six ToRs be `critical`. That passed by luck: a warning may come first, and on three trees of four one did. The same run must now page all six in time,
+and `localizer/test_rack_loss.py` holds the rule that it was written for to four cases without a simulation.

@@ -91,13 +91,13 @@ def test_a_dead_spine_is_paged() -> None:
     assert [alert.switch for alert in record.firing] == ["spine-2-1"]
 
 
-def test_a_tors_page_needs_no_more_marked_losses_than_its_proof() -> None:
-    """Its mirror leaves each about three a second. The unmarked probes that its rack loses do the rest."""
+def test_tors_whose_mirrors_leave_them_three_marked_losses_a_second_are_all_paged_in_time() -> None:
     faults = [
         {"at": 3, "kind": "loss", "switch": f"tor-{n % 3}-{n}", "rate": 0.001, "direction": "up"} for n in range(6)
     ]
     record = run(13, POLICED | {"switch": "tor-*", "per_second": 10_000, "burst": 1000}, *faults)
-    assert [alert.severity for alert in record.firing] == ["critical"] * len(faults)
+    paged = {alert.switch for alert in record.claims if alert.severity == "critical" and alert.seen_at < 13}
+    assert paged == {fault["switch"] for fault in faults}
 
 
 def test_what_never_pages_does_not_though_its_rack_loses_that_both_ways() -> None:
