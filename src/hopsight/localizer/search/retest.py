@@ -87,7 +87,7 @@ def _probes_a_second(evidence: Evidence, followed: Followed, now: float) -> floa
         return None
     if like.port != NONE and evidence.is_drained(node, like.port, now):
         return 0.0
-    if like.cell & LARGE and large_missed(evidence, node) > followed.large_missed + LOSSY_MIRROR:
+    if like.cell & LARGE and large_missed(evidence, node) > max(followed.large_missed, 0) + LOSSY_MIRROR:
         return 0.0  # the copies of large probes no longer arrive, so their loss would not be placed
     if evidence.site.rates.marked < WATCH_RATE:
         return None  # only the census is sent, which is not counted by port
