@@ -44,6 +44,7 @@ class EvidenceByCell:
         self._site, self._cells, self._summarizer = site, site.cells, summarizer
         self._foldings = foldings or foldings_of(site.fabric, site.graph, site.cells)
         self._tables = [_tables_of(folding, cell < site.cells.uppers) for cell, folding in enumerate(self._foldings)]
+        self._cell_of_port = site.cells.of_link(site.graph, np.arange(len(site.graph.peer))).astype(np.int16)
 
     def evidence(self, plan: Plan, traces: np.ndarray, *look: Any) -> dict[int, Evidence]:
         """For each cell that has news. The arguments are those of `Summarizer.evidence`."""
@@ -62,9 +63,9 @@ class EvidenceByCell:
         """Only the cell of a link's lower end hears of it."""
         if not len(ports):
             return found
-        cells = self._cells.of_link(self._site.graph, ports)
+        cells = self._cell_of_port.take(ports)
         for cell, look in found.items():
-            own = ports[cells == cell]
+            own: Any = ports.compress(cells == cell)
             if self._tables and len(own):
                 own = _fold_counts(self._tables[cell], 1, look.crossings[:0], own, look.tallies[:0])[1]
             found[cell] = look._replace(**{field: own})

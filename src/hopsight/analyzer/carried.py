@@ -5,7 +5,7 @@ Only routed probes show that a link carries traffic: routing may send a loopback
 
 import numpy as np
 
-from hopsight.analyzer.join import PEER_HOP
+from hopsight.analyzer.join import PEER_HOP, expect_trace
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import CHANGED, PROMPT
 from hopsight.plan.rounds import BASELINE, SWITCHES, Plan
@@ -38,6 +38,7 @@ def _carried_ports(graph, partner, segments, traces, states, sample):
         if row["purpose"] != BASELINE or row["kind"] == SWITCHES:
             continue
         for index in range(start, stop, signed(row["run"])):
+            expect_trace(traces, index)
             trace, is_answered = traces[index], states[index] >= PROMPT and states[index] < CHANGED
             path, outward, seen = trace["path"], signed(trace["outward_hops"]), signed(trace["seen"])
             if is_answered:

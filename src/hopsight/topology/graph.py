@@ -150,6 +150,11 @@ def port_towards(graph, node, side, peer):
         return NONE
     low, high = np.int64(graph.sides[2 * node + side]), np.int64(graph.sides[2 * node + side + 1])
     end = high
+    if low < high and graph.peer[low] < peer <= graph.peer[high - 1]:  # most peers are numbered in even steps
+        beyond, span = peer - graph.peer[low], graph.peer[high - 1] - graph.peer[low]
+        guess = low + np.uint32(beyond * (high - 1 - low)) // np.uint32(span)
+        if graph.peer[guess] == peer != graph.peer[guess - 1]:
+            return guess
     while low < high:
         middle = (low + high) >> 1
         if graph.peer[middle] < peer:
