@@ -276,7 +276,7 @@ def _count(known, fault, rows, holes, since, until):
     """Of the lost flows that it may have lost: how many passed when sent again, survived, were halved, were thinned
     and died in view, as in `_Tally`; and on which link, and when, each of the rest died there."""
     passed, survived, halved, in_view, died, stage = 0, 0.0, 0, 0, 0, int(fault["mode"] != EATEN)
-    links, times, thinned = np.zeros(len(rows), np.int64), np.zeros(len(rows)), 0
+    links, times, thinned = np.empty(len(rows), np.int64), np.empty(len(rows)), 0
     for number in range(len(rows) - 1, -1, -1):
         row = rows[number]
         if row["at"] <= since:

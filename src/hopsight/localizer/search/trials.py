@@ -136,9 +136,8 @@ class Trials(dict[int, Trial]):
             if trial.first_row < self._evidence.log.first:
                 self.count_afresh(trial, now)
             news, is_due = self._evidence.news[trial.node], is_review or trial.stage.is_urgent
-            is_rested = now - trial.weighed_at >= self.least_rest_s * (news < ENOUGH)
-            is_early = not is_rested or now - trial.weighed_at < crowding * rest_s(trial, news, is_short_of_cpu)
-            if news > trial.weighed and is_early:
+            is_rested = (since_s := now - trial.weighed_at) >= self.least_rest_s * (news < ENOUGH)
+            if news > trial.weighed and not (is_rested and since_s >= crowding * rest_s(trial, news, is_short_of_cpu)):
                 continue  # nor is it cleared, by probes whose losses have not been weighed
             if is_due and is_rested and is_due_weighing(trial, news, crowding, now):
                 if self._work_left <= 0:
