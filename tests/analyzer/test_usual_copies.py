@@ -40,7 +40,7 @@ def test_with_any_one_bit_flipped_and_cut_to_any_length(site, erspan, kind, own_
     outer = IP(src=switch, dst="192.0.2.1", proto="gre")
     copy = bytes(outer / (HEADERS[erspan] + bytes(frame / {"probe": probe, "reply": reply}.get(kind, loopback))))
     flipped = [(int.from_bytes(copy) ^ 1 << bit).to_bytes(len(copy)) for bit in range(8 * len(copy))]
-    data, each, _ = pack([*((copy + bytes(8))[:size] for size in range(len(copy) + 8)), *flipped])
+    data, each, *_ = pack([*((copy + bytes(8))[:size] for size in range(len(copy) + 8)), *flipped])
     trains = each[: -len(flipped) + 1].copy()
     trains["count"][-1] = len(flipped)
 
