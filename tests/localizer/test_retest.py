@@ -17,6 +17,7 @@ def test_that_is_so_though_a_policer_was_taking_more_small_copies_when_it_was_pr
     fault = on_whole(bench.evidence.places, new_fault(bench.number[LEAF], rate=0.001))
     followed = Followed(fault, Aim(DOWN, LARGE | PINNED), large_missed=large_missed)
     followed.spell.seconds = 10
+    bench.probe(bench.loopbacks(LEAF), 1)
     for _ in bench.rounds(2):
         bench.send(bench.loopbacks(LEAF), 100, large=True)
         count_retest(bench.evidence, followed, False, bench.now)
