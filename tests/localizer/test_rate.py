@@ -203,3 +203,12 @@ def test_losses_that_were_read_just_before_a_trial_opened_have_no_probes_and_do_
     bench.probe(routes, seconds=0.5, rate=6000)
     loss = read(bench, SPINE, 0.02)
     assert loss.low < 0.02 < loss.high and 0.02 / 1.5 < loss.estimate < 0.02 * 1.5
+
+
+def test_probes_whose_loss_cannot_be_told_from_their_hosts_do_not_thin_a_tors_rate(new_bench):
+    bench, tor = new_bench(mirror_egress=False, erspan=1), "tor-3-1"
+    bench.drop(tor, 0.02, behind="leaf-*")
+    for _ in bench.rounds(0.5):
+        bench.send(bench.loopbacks(tor), 3)
+        bench.send(bench.to_hosts(tor), 3)
+    assert read(bench, tor, 0.02).of == 12 * 24

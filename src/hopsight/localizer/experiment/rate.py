@@ -9,7 +9,19 @@ from hopsight.base.records import Arm, Loss
 from hopsight.cluster.messages import SORTS
 from hopsight.localizer.evidence.known import is_hit
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, BY_WAY, SIDE, WAY, side_at
-from hopsight.localizer.experiment.table import CLASS, EVENTS, HERE, LOOPED, LOST, MOMENT, PLACE, PROBES, SIZE, Table
+from hopsight.localizer.experiment.table import (
+    CLASS,
+    EVENTS,
+    HERE,
+    LOOPED,
+    LOST,
+    MOMENT,
+    PLACE,
+    PROBES,
+    SIZE,
+    UNSURE,
+    Table,
+)
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.tuning import (
@@ -54,6 +66,8 @@ def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
         is_taken = np.broadcast_to(routed, is_taken.shape)  # a policer may have taken some of the loopbacks
     elif (counts[EVENTS] * is_taken * ~routed).sum() >= 2 * LEAST_EVENTS and _went_unseen(losses):
         is_taken = is_taken & ~routed
+    elif (counts[UNSURE] * is_taken * routed).sum() >= 2 and not (counts[EVENTS] * is_taken * routed).any():
+        is_taken = is_taken & ~routed  # their hosts may have lost all that they lost, so none of it was counted
     if (counts[EVENTS] * is_taken).sum() < LEAST_EVENTS - 1.5:
         return None
     lost, probed = counts[[LOST, PROBES]] * is_taken
