@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (95)
+## Open, or partly fixed (96)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -19,6 +19,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
 | [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged (partly fixed) | late or missed | `lab/sim/test_nearly_dead.py`, `lab/sim/test_stopped_tors.py` |
 | [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none (partly fixed) | late or missed | `lab/sim/test_open_details.py` |
+| [EARLY1](EARLY1.md) | Copies that overtake their round's plan are dropped, and a loss can be put on the wrong link | wrong answer | `analyzer/test_waiting.py` |
 | [FAB4](FAB4.md) | Below a switch that corrupts everything, a second corrupting switch is not paged (partly fixed) | late or missed | `lab/sim/test_retests.py` |
 | [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
 | [FLEET1](FLEET1.md) | Quiet loss towards a rack of one or two NICs is paged late (partly fixed) | late or missed | `lab/sim/test_fabrics.py`, `prober/test_whole_probers.py` |

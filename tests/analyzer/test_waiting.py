@@ -126,3 +126,12 @@ def test_it_says_that_it_is_joining_for_as_long_as_its_start_leaves_lost_probes_
     assert health[0][0] < 5 + HANDOVER_S < 11 < health[-1][0]
     for at, counters in health:
         assert counters["joining_seconds"] == pytest.approx(max(0, health[0][0] + HANDOVER_S - at))
+
+
+def test_copies_that_overtake_their_rounds_plan_are_joined_when_it_comes(site, records) -> None:
+    owner = Owner(site, NO_COPIES)
+    analyzer = Analyzer(site, lambda: None, owner, owner)
+    analyzer.tick([("peer", messages.Copies(records, 0.0, 1))], 10)
+    analyzer.tick([("prober", messages.Expect(FIRST, PLAN.encode()))], 10.02)
+    counted = analyzer.counters["copies_joined"], analyzer.counters["copies_unmatched"]
+    assert counted == (len(records), 0)
