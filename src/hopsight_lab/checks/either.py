@@ -5,7 +5,7 @@ from itertools import product
 from typing import Any
 
 from hopsight.base.records import Cause
-from hopsight_lab.checks.limits import AFTERMATH_S, QUIET_RATE
+from hopsight_lab.checks.limits import AFTERMATH_S
 from hopsight_lab.record.record import Alert, Episode, Record
 
 NEARLY_EVERYTHING = 0.95  # a queue that drops no more than this while it is full can be told from an outage
@@ -100,11 +100,10 @@ def _needed_for(record: Record, alert: Alert, cause: Cause) -> list[list[Episode
 
 
 def _is_like_a_fault(congestion: Episode[Any], alert: Alert) -> bool:
-    """A queue that drops nearly everything, or that is always full and drops only replies, as one with WRED does.
-    A warning is due for any."""
+    """A queue that drops nearly everything, or that is always full and drops only replies, as one with WRED does."""
     spec, takes_only_replies = congestion.spec, all(probe.leg == "reply" for probe in alert.evidence)
     is_like_wred = spec.rate == spec.drop and takes_only_replies
-    return spec.drop > NEARLY_EVERYTHING or is_like_wred or (alert.severity == "warning" and spec.rate > QUIET_RATE)
+    return spec.drop > NEARLY_EVERYTHING or is_like_wred
 
 
 def _unanswering(record: Record) -> list[Episode[Any]]:

@@ -98,7 +98,6 @@ def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
     notices |= {(kind, switch) for kind in beside for switch in near}
     notices |= {("unreachable", switch) for switch in _cut_off_by(record, episode)}
     if episode in record.faults:  # such a notice names the other switch too
-        notices |= {("last_hop_loss", tor) for tor in layout.bonded_with(spec.switch)}
         is_unlisted = any(spec.switch in reading.unlisted for reading in record.coverage)
         notices |= {("ambiguous_loss", twin) for twin in _twins(record, spec.switch) if is_unlisted}
     if episode in record.faults and is_total(episode):

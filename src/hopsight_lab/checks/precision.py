@@ -68,22 +68,13 @@ def no_fault_hidden(record: Record) -> Iterator[str]:
                     yield f"{alert} {mistakes[0]}, for {fault} and any other fault there"
 
 
-def listed_links_true(record: Record, accepts_either: bool = True) -> Iterator[str]:
-    """Each link among an alert's several parts has a fault, or had one that is not yet due its all-clear.
-    A part that says "this link, or the whole switch" is also true of a fault of that switch that is on no link."""
+def listed_links_true(record: Record) -> Iterator[str]:
+    """Each link among an alert's several parts has a fault, or had one that is not yet due its all-clear."""
     resolved_by = Downtime(record).deadline
     for part in (part for alert in record.claims for part in alert.parts if part.peer):
         lately = (fault for fault in record.faults if fault.start <= part.seen_at <= resolved_by(fault.end, RESOLVE_S))
-        causes = part.either.causes if part.either and accepts_either and not record.is_strict else []
-        may_be_whole = any((cause.kind, *cause.switches) == ("fault", part.switch) for cause in causes)
-        peers = {part.switch, part.peer, *[None] * may_be_whole}
-        if not any(names(part, fault) and fault.spec.peer in peers for fault in lately):
+        if not any(names(part, fault) and fault.spec.peer in (part.switch, part.peer) for fault in lately):
             yield f"{part} is listed as a part, and that link has no fault"
-
-
-def listed_links_all_faulty(record: Record) -> Iterator[str]:
-    """The same, and a part's other causes excuse nothing."""
-    return listed_links_true(record, accepts_either=False)
 
 
 def judged_for_precision(record: Record) -> Iterator[tuple[Fault, list[Alert]]]:

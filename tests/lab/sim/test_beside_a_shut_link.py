@@ -26,7 +26,7 @@ def simulation(seed: int, troubles: list[dict]) -> Simulation:
 def test_full_queues_do_not_page_for_the_sound_uplink() -> None:
     for seed in range(65200000, 65200003):
         record = simulation(seed, [{"kind": "congestion", "rate": 0.02} for _ in PODS]).run()
-        assert_none(problems_in(record, [precision.listed_links_all_faulty]))
+        assert_none(problems_in(record, [precision.listed_links_true]))
 
 
 def test_a_fault_of_the_other_uplink_is_told_with_its_true_rate() -> None:

@@ -13,7 +13,7 @@ from hopsight_lab.sim.simulation import Simulation
 CASES = {
     "a policer is no nearly dead ToR": (evidence.no_false_alerts, "production", 65000034, 2),
     "a spine is not named for its leaves' black holes": (evidence.no_false_alerts, "production", 65000023, 49),
-    "a border's loss is not put on each prober's link": (precision.listed_links_all_faulty, "failures", 65000004, 18),
+    "a border's loss is not put on each prober's link": (precision.listed_links_true, "failures", 65000004, 18),
     "a fault that is paged as it begins pages once": (paging.growth_true, "production", 65000016, 4),
     "a rate is not a fifth of the truth": (precision.every_alert_precise, "real-gear", 64200008, 54),
 }
