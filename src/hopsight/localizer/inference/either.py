@@ -39,10 +39,8 @@ def of_proof(evidence: Evidence, fault: np.void, rows: np.ndarray, hops: np.ndar
     if node >= len(site.fabric):
         return None
     if fault["rate"] > ROUGHLY_ALL:
-        either, is_missed = (
-            _of_total_loss(evidence, node, now),
-            node >= site.fabric.first_tor and evidence.is_missed[node],
-        )
+        either = _of_total_loss(evidence, node, now)
+        is_missed = node >= site.fabric.first_tor and evidence.is_missed[node]
         is_unreached = (is_missed or _is_lifeless_tor(evidence, node, now)) and node not in evidence.starved.tors
         if port == NONE and fault["mode"] == EATEN and (is_unreached or _is_only_way_in(evidence, node)):
             return causes.or_dead_links(site, either, node, graph.peer[ports_of(graph, node, UPPER)].tolist())
@@ -70,8 +68,7 @@ def like_a_queue(evidence: Evidence, fault: np.void, rows: np.ndarray, now: floa
         return None
     if fault["pattern"] == OUTAGE:
         return causes.FULL_QUEUE
-    logged = evidence.log.since(0)
-    logged = logged[np.searchsorted(logged["at"], now - 2 * ACTIVE_S) :]
+    logged = evidence.log.after(now - 2 * ACTIVE_S)
     is_capable = (logged["loss"]["nic"] < 0) | (logged["seen_at"] <= logged["loss"]["outward_hops"])
     of_replies = (rows["loss"]["nic"] >= 0).all() and (rows["seen_at"] > rows["loss"]["outward_hops"]).all()
     are_spared = of_replies and np.count_nonzero(could_lose(evidence.places, fault, logged) & is_capable) < 2
@@ -167,8 +164,7 @@ def _twins(evidence: Evidence, now: float) -> Iterator[Group]:
             continue
         if mirrors.passed_at[[*pair]].max() > now - COUNTED_S or not evidence.would_show_death()[[*pair]].all():
             continue
-        logged = evidence.log.since(0)
-        logged = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
+        logged = evidence.log.after(now - SILENT_S)
         losses, is_there = logged["loss"], logged["seen_at"] == site.graph.level[pair[0]]
         is_there &= (losses["nic"] >= 0) & (losses["together"] == losses["arrived"])
         rows = take(logged, np.flatnonzero(is_there & twins.may_have_gone_to(pair[0], logged))[-LISTED:])
@@ -185,8 +181,7 @@ def _stopped_rails(evidence: Evidence, has_stopped: np.ndarray, now: float) -> I
             continue
         others = np.flatnonzero(domain_at(site.fabric, rail).has_switch)
         if evidence.mirrors.passed_at[others].max() > now - COUNTED_S / 2:
-            logged = evidence.log.since(0)
-            logged = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
+            logged = evidence.log.after(now - SILENT_S)
             rows = take(logged, np.flatnonzero((logged["seen_at"] == 0) & (logged["path"]["node"][:, 1] == rail)))
             probers = graph.peer[ports_of(graph, rail, UPPER)].tolist()
             yield causes.with_its_probers(site, rail, probers, ())._replace(rows=rows[-LISTED:])
@@ -241,8 +236,7 @@ def _cut_off_alone(evidence: Evidence, in_groups: set[int], now: float) -> Itera
 
 def _ended_above_tors(evidence: Evidence, now: float) -> tuple[np.ndarray, np.ndarray]:
     """The probes for silent hosts that have lately got as far as a leaf, and the ToR that each was for."""
-    rows = evidence.short_of_tor.since(0)
-    rows = rows[np.searchsorted(rows["at"], now - SILENT_S) :]
+    rows = evidence.short_of_tor.after(now - SILENT_S)
     return rows, rows["path"]["node"][np.arange(len(rows)), rows["loss"]["outward_hops"]]
 
 

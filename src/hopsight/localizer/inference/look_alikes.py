@@ -97,8 +97,7 @@ def rests_on_unwitnessed_runs(evidence: Evidence, weighing: Weighing, is_sure: n
     vanished = take(rows, np.flatnonzero(is_sure & _are_unwitnessed(rows)))
     if node >= evidence.site.fabric.first_tor and were_loopbacks_copied(evidence.history, node, vanished):
         return False
-    logged = evidence.log.since(0)
-    logged = logged[np.searchsorted(logged["at"], rows["at"][0]) :]
+    logged = evidence.log.after(rows["at"][0])
     losses, at = logged["loss"], np.minimum(logged["seen_at"] + (fault["mode"] == EATEN), logged["hops"] - 1)
     hops = logged["path"][np.arange(len(logged)), at]
     is_alike = (hops["node"] == node) & (losses["flags"] & WHOLE_RUN > 0)

@@ -19,9 +19,7 @@ def may_end_one_family(evidence: Evidence, weighing: Weighing) -> bool:
     by_family = np.bincount(is_ipv6[own["traffic"]], own["probes"], 2)
     if WIDE_MARGIN**2 * by_family.min() > by_family.max():
         return False
-    since, is_hit = weighing.rows["at"][0], is_ipv6 == by_family.argmax()
-    logged = evidence.log.since(0)
-    logged = logged[np.searchsorted(logged["at"], since) :]
+    logged, is_hit = evidence.log.after(since := weighing.rows["at"][0]), is_ipv6 == by_family.argmax()
     hops = np.minimum(logged["seen_at"][:, None] + np.arange(2), logged["hops"][:, None] - 1)
     near = logged["path"][np.arange(len(logged))[:, None], hops]
     is_here = near["node"] == node
