@@ -35,7 +35,7 @@ No idea was switched off again afterwards. A small run has 3 pods of 50 racks, 8
 
 With all but the last changes to the controls, 16 pods with a cell's share of the marked probes paged 20 of 20 faults in time on an unused seed, with a median of 3.3 s.
 
-**Neither drill has passed.** Each was run once, half way, on a machine with two or three times as much work as cores. `tenth-no-tunnels` paged 29 of 30 in time, and `larkfield-no-tunnels` 187 of 300,
+**Neither drill passed then;** [the later runs](no-tunnels-tail.md) have their own entry. Each was run once, half way, on a machine with two or three times as much work as cores. `tenth-no-tunnels` paged 29 of 30 in time, and `larkfield-no-tunnels` 187 of 300,
 with no false alert. There the localizers made about half of their passes, and the late faults were nearly all at ToRs. Three alerts resolved late, and one gave four times the rate.
 
 ## What was tried and dropped
