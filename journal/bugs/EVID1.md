@@ -11,5 +11,5 @@ A leaf's alert in [OUT24](OUT24.md)'s test once listed two such probes of three,
 **Cause.** The ToR's later proofs named only its other uplink, since the leaf's fault explained part of what it lost on this one. The leaf's next proof then took all of that link's losses.
 Its table left a link out only if the far end lost twice the proof's rate, which those very losses had raised. In `cells:81000004` a neighbour's fault that was not yet proved had dropped them. The listed boundaries were true there.
 
-**Fix.** A rise must show without the links to neighbours that lose twice what the alert says. Probes that vanished beside a neighbour with any proved fault are listed last
+**Fix.** A whole switch's table leaves out a link on which the same probes fare 2.5 times worse than on the rest, whether or not that neighbour's fault is proved (`tests/localizer/test_rate.py`). Probes that vanished beside a neighbour with any proved fault are listed last
 (`tests/localizer/test_listing.py::test_probes_bound_for_a_faulty_neighbour_are_listed_last`).

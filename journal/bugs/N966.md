@@ -41,3 +41,6 @@ In `production:61000006` a ToR's policer had been forgotten, and its next overru
 **Third fix.** That expected failure now passes: loopbacks that are lost as a policer loses them are not the own losses of outages that had taken routed probes.
 `has_lone_losses`, one of the three rules suspected above, was caught ending a spell of 28 s in `production:82100107`. It weighted each loss by how few probes were being sent just then, so eight strays read as a fault.
 It now divides them by the probes of the spell. [open-faults.md](../open-faults.md#late-all-clears) has the measurements. No run at full size has been made since, so the known issue stays, with no test that fails.
+
+**Fourth fix.** In two runs of `larkfield-plain-mirrors` one alert each never resolved while its localizer lived. A fault of large probes is retested only while no more of their copies are missing, less those of small ones, than at its proof.
+A policer had been taking small copies just then, so the bar was -0.33 or -0.39, and a sound mirror never passed it. The bar is now at least 0 (`tests/localizer/test_retest.py`). In nine other large runs every all-clear came within 57 s.

@@ -21,3 +21,5 @@ In one of them an update of the leaf's alert also listed three probes that the l
 **Since details are [measured](../arms.md).** The whole switch stays listed as a cause until another link has been spared, also where a neighbour hides that link. Widening to it pages if the loss has tripled. The test's first seed now pages, after 9.6 s; in its second the wider fault is not told in time.
 
 **Now.** The test passes on all six seeds, five of them within 2.5 s and the first after 7.8 s. Which of that day's changes did it was not traced, so the known issue stays.
+
+That was luck: the page came only if a proof happened to widen, and on one seed none did once the draws had moved. A link that lists its switch as a cause now pages when its loss triples, and all six page within 1.4 s.

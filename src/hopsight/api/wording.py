@@ -22,14 +22,15 @@ _GROWTHS = {
     "loss": "it loses far more than before",
     "relapse": "it has come back after passing a verification",
 }
+ROUGH_RATE = 6  # derived: the interval of a rate from five losses or fewer is so wide, and is told in its place
 STALE = "This api node has no ledger or no fresh analysis, so what it says may be out of date."
 
 
 def describe_fault(event: AlertEvent) -> str:
     """For example: tor-0-1 drops 0.11% of packets going down, towards the servers."""
-    if event.either and event.either.seen:
-        return event.either.seen + _describe_causes(event)
-    return f"{event.switch} {'; and '.join(describe_part(part) + _describe_causes(part) for part in event.all_parts)}"
+    said = (describe_part(part) + _describe_causes(part) for part in event.all_parts if part.claims_loss)
+    seen = [part.either.seen + _describe_causes(part) for part in event.all_parts if part.either and part.either.seen]
+    return "; and ".join(seen + [f"{event.switch} {text}" for text in ["; and ".join(said)] if text])
 
 
 def _describe_causes(part: Part) -> str:
@@ -42,6 +43,8 @@ def describe_part(part: Part) -> str:
     share = f"{part.loss.estimate * 100:.3g}% of" if part.loss else "some"
     if part.loss and (part.bundle or (part.arms and 2 * part.loss.estimate < part.loss.high == 1)):
         share = f"at least {share}"
+    elif part.loss and part.arms and part.loss.high > ROUGH_RATE * part.loss.low > 0:
+        share = f"{part.loss.low * 100:.2g}% to {part.loss.high * 100:.2g}% of"
     harm = {
         "loss": f"drops {share} packets",
         "blackhole": "drops every packet of some flows",
