@@ -15,7 +15,7 @@ import numpy as np
 
 from hopsight.base.jit import hot, inner, kernel, signed
 from hopsight.plan.restriction import Restriction
-from hopsight.plan.rounds import NICS, RACKS, REPEAT, SEGMENT, SWITCHES, key_of, nic_of, rack_turn
+from hopsight.plan.rounds import NICS, RACKS, REPEAT, SEGMENT, SWITCHES, nic_of, rack_turn
 from hopsight.plan.site import Site
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.tuning import (
@@ -250,22 +250,30 @@ def _admit(segments, rack_start, rack_of, rooms, accounts, now, pieces, charges,
         if row["kind"] == SWITCHES:
             pieces[filled], kept[number], filled = row, row["runs"], filled + (row["runs"] > 0)
             continue
-        first, is_rack, run, refused, is_cut = signed(row["first"]), row["kind"] == RACKS, 0, 0, True
-        patience = 2 * (rack_start[first + 1] - rack_start[first]) if is_rack else 1
-        while kept[number] < row["runs"] and refused < patience:
-            key, run = key_of(row, run), run + 1
-            span = signed(row["span"])
-            lap, item = (key, 0) if span == 1 else rack_turn(key, span) if is_rack else divmod(key, span)
-            nic = nic_of(rack_start, first + item, lap + item) if is_rack else first + item
-            if not _charge(accounts[nic], rooms[rack_of[nic]], signed(row["run"]), now, row["purpose"] == REPEAT):
-                refused, is_cut = refused + 1, True
-                continue
-            if is_cut:
-                pieces[filled] = row
-                pieces[filled]["key"], pieces[filled]["runs"], filled = key, 0, filled + 1
-            pieces[filled - 1]["runs"] += 1
-            charges[charged]["nic"], charges[charged]["probes"], charged = nic, row["run"], charged + 1
-            kept[number], refused, is_cut = kept[number] + 1, 0, False
+        first, is_rack, span = signed(row["first"]), row["kind"] == RACKS, signed(row["span"])
+        lowest = signed(rack_start[first]) if is_rack else first
+        nics = rack_start[first + 1] - lowest if is_rack else 1
+        key, stride, wanted, each = signed(row["key"]), signed(row["stride"]), signed(row["runs"]), signed(row["run"])
+        may_hurry, patience = row["purpose"] == REPEAT, 2 * nics if is_rack else 1
+        runs, refused, cut_at, nic, turn_end = 0, 0, NONE, NONE, 0
+        while runs < wanted and refused < patience:
+            if key < turn_end:  # a turn through one rack takes its NICs in order, so it needs only one division
+                nic = nic + 1 if nic + 1 < lowest + nics else lowest
+            else:
+                lap, item = (key, 0) if span == 1 else rack_turn(key, span) if is_rack else divmod(key, span)
+                nic = nic_of(rack_start, first + item, lap + item) if is_rack else first + item
+                turn_end = key - key % nics + nics if is_rack and span == stride == 1 else 0
+            if _charge(accounts[np.uint64(nic)], rooms[np.uint32(rack_of[np.uint64(nic)])], each, now, may_hurry):
+                if cut_at == NONE:
+                    pieces[filled] = row
+                    pieces[filled]["key"], cut_at, filled = key, runs, filled + 1
+                charge = charges[np.uint64(charged)]
+                charge["nic"], charge["probes"], charged, runs, refused = nic, each, charged + 1, runs + 1, 0
+                pieces[np.uint64(filled - 1)]["runs"] = runs - cut_at
+            else:
+                refused, cut_at = refused + 1, NONE
+            key += stride
+        kept[number] = runs
     for charge in charges[:charged]:
         accounts[charge["nic"]]["in_round"] = 0
     return filled, charged
