@@ -1,5 +1,6 @@
 # What a cheaper design really saves
 
+[Sending the whole plan](full-plan.md) says what became of A to C.
 It is to be taken in parts, since some of its changes made pages late. This is the profile, the floor, and each change's gain by itself.
 The branch, with its tools, is kept outside this repository.
 

@@ -16,4 +16,4 @@ Of the 293,050 sampled probes that the lab never saw, 22 read `network_timeout`.
 
 If so, the 22 were lost between the prober and its first switch, and `network_timeout` is true of them. The checks accept it for the lab's own `prober_loss`, which does leave a row.
 
-**What would mend it.** Several lab workers for each veth, so that nothing overflows. The check should stay as it is. No fix was tried.
+**What would mend it.** Several lab workers for each veth, so that nothing overflows. The check should stay as it is. [A patch](../patches/workers-for-veths.patch) does so, and has not been run on `tenth`.

@@ -7,3 +7,4 @@
 **How it showed.** In all four runs of `million` on 42 machines, 16 to 20% of undisturbed switches read `partial`, where 5% is allowed. So did the borders. [The runs](../million.md).
 
 **Cause.** Most were the racks of probers that were short of CPU. Why all 16 borders read `loss_not_located` was not traced.
+[Probers are now cheaper, and may send more](../full-plan.md), but `million` was not run again. Racks still do not move from a slow prober to the others.

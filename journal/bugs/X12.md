@@ -3,9 +3,9 @@
 - **State:** open
 - **Kind:** other
 - **Test:** none of its own. It shows only at full size, where the probers are short of CPU; no small scenario was found for the figures below. [N124](N124.md) has the working day
-- **Known issue:** Where a full-size fleet's probers can send under about 30 million probes a second, as beside its lab on 23 fast cores, up to 70% of sound switches read `partial` during a fault at a border; under 24 million, most always do. So did 70% in a rolling upgrade with ERSPAN I.
+- **Known issue:** Where the probers can send under about 96% of their plan, as at 12,000 switches beside the lab on 32 slow cores, most ToRs read `partial`. Racks do not move from a slow prober to the others.
 
-[Room to spare on a full machine](../full-machine.md) and [Sending evenly](../even-sending.md) have the present causes and runs. What follows is older.
+[Sending the whole plan](../full-plan.md) has the present causes and runs: on 32 fast cores the drill now passes. What follows is older.
 
 **Cause.** At full size the probers shed what `healthy` needs ([X13](X13.md)); in the simulator, where they need not, 1 to 3% of `larkfield` reads `partial`. With [top-ups](../top-ups.md), `tenth-production` has 5% and `half-production` 3%. [Cells](../cells.md) has the runs on separate machines.
 
