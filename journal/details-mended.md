@@ -9,7 +9,7 @@ One sweep of `7f78eea2`, on seeds from 84100000: five runs of `production`, four
 One of `cells` was stopped unfinished. Of the 27, one said something false: a rate 6 times too high. None named a sound switch, resolved a lasting fault or read falsely healthy. It took 140 core-minutes, and was not repeated after the fixes.
 
 Cutting a known bug's scenario down to three or four events found far more for its cost. At 10 to 40 s a run, it showed two false pages and a false warning that had each been seen once, or only by reading.
-The alerts of ten runs at full size gave the rest, for no cost at all.
+The alerts of twelve runs at full size gave the rest, for no cost at all.
 
 ## What changed
 

@@ -43,4 +43,4 @@ In `production:61000006` a ToR's policer had been forgotten, and its next overru
 It now divides them by the probes of the spell. [open-faults.md](../open-faults.md#late-all-clears) has the measurements. No run at full size has been made since, so the known issue stays, with no test that fails.
 
 **Fourth fix.** In two runs of `larkfield-plain-mirrors` one alert each never resolved while its localizer lived. A fault of large probes is retested only while no more of their copies are missing, less those of small ones, than at its proof.
-A policer had been taking small copies just then, so the bar was -0.33 or -0.39, and a sound mirror never passed it. The bar is now at least 0 (`tests/localizer/test_retest.py`). In nine other large runs every all-clear came within 57 s.
+A policer had been taking small copies just then, so the bar was -0.33 or -0.39, and a sound mirror never passed it. The bar is now at least 0 (`tests/localizer/test_retest.py`). In ten other large runs the all-clear of every fault that was alone at its switch came within 57 s.

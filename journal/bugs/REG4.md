@@ -23,8 +23,8 @@ At first that held only above a quarter, and the next run at full size gave 0.1%
 (`tests/localizer/test_rate.py::test_nor_does_a_gap_that_is_over_keep_later_probes_from_being_counted`). A second cause made rates far too low. Both are mended, and [standing-parts.md](../standing-parts.md) has them.
 In two runs at full size before that fix, 3 rates of 796 were out by more than 4: by 5, 11 and 12, from three or four losses or outages each. Two of those are guarded against; the third, 4 of 326 on a first page, is not.
 
-**In ten more runs at full size,** 4 of about 3,200 stated rates were out by more than 4. Two, of 7 and 14 times, had one kind of probe that lost 138 of 138, or 145 of 145: losses without their probes.
-The table no longer takes those from the pass that opened its trial. The other two told 2% as 0.3%, from three losses at a ToR without egress copies. Its routed probes were counted, and their losses were not, since a host may have had them.
+**In eleven more runs at full size,** 4 of about 3,500 stated rates were out by more than 4. Two, of 7 and 14 times, had one kind of probe that lost 138 of 138, or 145 of 145: losses without their probes.
+The table no longer takes those from the pass that opened its trial, which is their likely source. The other two, of one alert, told 2% as 0.3%, from three losses at a ToR without egress copies. Its routed probes were counted, and their losses were not, since a host may have had them.
 Those probes are now left out. So is a link to a neighbour that loses far more, and small probes alone give a rate only from eight losses. [details-mended.md](../details-mended.md) has them all.
 
 **What is left.** Three or four losses are now and then out by a factor of 4 by chance. The alert's text gives such a rate as its interval, but the API's `estimate` is still there.
