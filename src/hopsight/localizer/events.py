@@ -11,9 +11,9 @@ from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SCATTERED, SLOW_
 from hopsight.localizer import causes
 from hopsight.localizer.cell import Edge
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import ANY, FAULT, is_hit
+from hopsight.localizer.evidence.known import ANY, changed, is_hit, new_fault
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, take
+from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, last_hops, take
 from hopsight.localizer.evidence.other_ways import may_be_partners
 from hopsight.localizer.evidence.places import (
     BY_ALL,
@@ -145,9 +145,7 @@ class Events:
         return causes.link_or_switch(self._site, int(fault["node"]), graph.peer[port])
 
     def lost_probes(self, rows: np.ndarray) -> list[LostProbe]:
-        nowhere = np.zeros(1, FAULT)[0]
-        nowhere["port"] = NONE
-        return [self._lost_probe(nowhere, row, int(row["seen_at"])) for row in rows]
+        return [self._lost_probe(new_fault(0), row, int(row["seen_at"])) for row in rows]
 
     def _signature(self, fault: np.void, aim: Aim) -> dict[str, Any]:
         """The fields of a `Part` from which another localizer learns what to follow."""
@@ -178,9 +176,8 @@ class Events:
 
     def read_signature(self, node: int, event: Part) -> tuple[np.void, Aim]:
         """The fault that an alert stands for. If its part cannot be found, the whole switch is followed."""
-        places, fault, aim = self._evidence.places, np.zeros(1, FAULT)[0], Aim(DOWN, 0)
-        fault["place"], fault["port"], fault["traffic"] = places.first[node], NONE, ANY
-        fault["pattern"] = QUEUE if event.kind == "congestion" else RANDOM
+        places, aim = self._evidence.places, Aim(DOWN, 0)
+        fault = new_fault(node, place=places.first[node], pattern=QUEUE if event.kind == "congestion" else RANDOM)
         signature = self._from_old_form(node, event) if len(event.signature) == OLD_SIGNED else event.signature
         if len(signature) > DSCP_AT:
             (*values, way, cell, port), (*dscp, topology) = signature[:DSCP_AT], signature[DSCP_AT:]
@@ -194,9 +191,7 @@ class Events:
                 signed["place"], port = self._find_part(node, event, signed["slot"], way)
                 signed["port"] = port if signed["slot"] >= BY_PORT else NONE
             if signed["place"] != NONE:
-                for name, value in signed.items():
-                    fault[name] = value
-                aim = Aim(way, cell % places.total.shape[1], port)
+                fault, aim = changed(fault, **signed), Aim(way, cell % places.total.shape[1], port)
                 is_probers = port != NONE and len(self._site.fabric) <= self._site.graph.peer[port] < self._site.nodes
                 if is_probers and signed["slot"] < BY_CHIP:
                     aim.port, aim.to_prober = NONE, port
@@ -204,7 +199,7 @@ class Events:
                     aim.port, aim.only_port = NONE, port
                 fault["traffic"] = min(fault["traffic"], self._site.classes - 1)
             aim.maybe_to_probers = self.naming.ports_to_probers(node) if is_unnamed and port == NONE else ()
-        fault["node"], fault["rate"] = node, event.loss.estimate if event.loss else 1
+        fault["rate"] = event.loss.estimate if event.loss else 1
         return fault, aim
 
     def _from_old_form(self, node: int, event: Part) -> list[int]:
@@ -264,10 +259,9 @@ class Events:
 
     def cost_of_link(self, fault: np.void, now: float) -> float:
         """The share of all that crosses that side of its switch which it takes, if it is on a link and goes on."""
-        graph, port, logged = self._site.graph, int(fault["port"]), self._evidence.log.since(0)
+        graph, port, lately = self._site.graph, int(fault["port"]), self._evidence.log.after(now - SILENT_S)
         if port == NONE or graph.far_port[port] == NONE:
             return 0.0
-        lately = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
         is_there = could_lose(places := self._evidence.places, fault, lately)
         lost = np.exp((lately["at"] - now) / RECENT_S) @ (is_there * lately["loss"]["probes"])  # as counts fade
         rates = places.rates(np.array([fault["place"]]), now)[0, :, PROBES]
@@ -279,13 +273,13 @@ class Events:
         """The rate, rows and hops of a fault that was proved by loopbacks alone, on a side whose links all seem dead.
         A switch that ends no IP-in-IP loses all of those in any case. What made its links seem dead are the routed
         probes that it lost too, so those are what it is known to drop."""
-        evidence, fault, node = self._evidence, np.array([proof.fault])[0], int(proof.fault["node"])
+        evidence, fault, node = self._evidence, changed(proof.fault), int(proof.fault["node"])
         if (side := self._side_that_seems_dead(proof)) is None:
             return None
         routed, own = self._routed_losses(node, side, now)
         if len(own) < LEAST_EVENTS - 1:
             return None
-        last, losses = routed["path"][np.arange(len(routed)), routed["seen_at"]], routed["loss"]
+        last, losses = last_hops(routed), routed["loss"]
         lately = np.exp((routed["at"][own] - now) / RECENT_S)  # as the counts of probes fade
         rates = evidence.places.rates(np.array([evidence.places.first[node] + SIDE + 2 * LEAVING + side]), now)[0]
         fault["probed"] = max(RECENT_S * rates[np.unique(last["cell"][own]), PROBES].sum(), 1)
@@ -309,9 +303,8 @@ class Events:
 
     def _routed_losses(self, node: int, side: int, now: float) -> tuple[np.ndarray, np.ndarray]:
         """The latest rows, and the numbers of the routed probes among them that were to leave by that side."""
-        rows = self._evidence.log.since(0)
-        rows = rows[np.searchsorted(rows["at"], now - SILENT_S) :]
-        last, losses = rows["path"][np.arange(len(rows)), rows["seen_at"]], rows["loss"]
+        rows = self._evidence.log.after(now - SILENT_S)
+        last, losses = last_hops(rows), rows["loss"]
         is_own = (losses["nic"] >= 0) & (losses["flags"] < SLOW_HOST) & (last["weights"][:, HOST] < 0.5)
         return rows, np.flatnonzero(is_own & (last["node"] == node) & (last["way"] & 1 == side))
 
@@ -331,7 +324,7 @@ class Events:
         """Its rows, and the hop at which each was lost. Loopbacks bound for a dead ToR never left a leaf that ends no
         IP-in-IP. What showed the ToR dead are then the probes for its hosts, which got no further than its links."""
         evidence, rows, fault = self._evidence, proof.rows, proof.fault
-        last = rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]]
+        last = last_hops(rows)["node"]
         is_policed = np.isfinite(evidence.policers.limits[LOOPBACKS, last]) | (rows["is_on_dead_link"] != 0)
         is_policed &= rows["loss"]["nic"] < 0  # on a dead link it may be so before any policer is known
         if fault["mode"] == EATEN and fault["rate"] > 0.5 and is_policed.any():

@@ -79,8 +79,8 @@ def _by_far_end(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     """A probe that vanished on a link may be either end's. For each loss: of all that have lately vanished beside the
     far end, the share that were on its other links. That speaks for a fault of its own, which is yet to be proved.
     One that has been proved may be wider than its proof, so it counts by its rate, wherever it is."""
-    node, ends, lately = weighing.fault["node"], _ends_of(weighing.rows), evidence.log.since(0)
-    lately = lately[np.searchsorted(lately["at"], weighing.rows["at"].max() - ACTIVE_S) :]
+    node, ends = weighing.fault["node"], _ends_of(weighing.rows)
+    lately = evidence.log.after(weighing.rows["at"].max() - ACTIVE_S)
     others = _ends_of(lately)[(lately["loss"]["flags"] & UNMARKED == 0) & (lately["explained"] < BACKGROUND)]
     others = others[(others != NONE).all(axis=1)]
     beside, elsewhere = (

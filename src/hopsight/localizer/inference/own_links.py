@@ -7,13 +7,7 @@ from hopsight.localizer.evidence.losses import SHOWN
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, LEAVING
 from hopsight.localizer.inference.one_link import as_link
 from hopsight.localizer.inference.weigh import Weighing, if_clear_of_rivals, weigh
-from hopsight.localizer.tuning import (
-    ENOUGH,
-    KNOWN_MARGIN,
-    LEAST_EVENTS,
-    LOUD,
-    SURE,
-)
+from hopsight.localizer.tuning import ENOUGH, KNOWN_MARGIN, LEAST_EVENTS, LOUD, SURE
 from hopsight.topology.graph import NONE, UPPER, side_of, width
 from hopsight.topology.side_links import all_ports_of
 

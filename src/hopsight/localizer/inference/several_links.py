@@ -42,8 +42,7 @@ def one_link_of(
     fault = wide.fault
     if fault["port"] != NONE or fault["pattern"] in (QUEUE, FLOWS) or fault["events"] < LEAST_EVENTS:
         return wide, False
-    hops = wide.rows["path"][np.arange(len(wide.rows)), wide.hops]
-    events = wide.rows["loss"]["events"] * wide.shares * min(1.0, ENOUGH / fault["events"])
+    hops, events = wide.own_hops, wide.rows["loss"]["events"] * wide.shares * min(1.0, ENOUGH / fault["events"])
     stages = (int(fault["slot"]) & 1,) if fault["slot"] >= BY_CHIP else (ENTERING, LEAVING)
     one_way = {stage: events * ~_lost_on_way_back(hops, events, stage) for stage in stages}
     split = max(_split(known, fault, hops, one_way[stage], stage, side) for stage in stages for side in (0, 1))
@@ -101,7 +100,7 @@ def _lost_on_way_back(hops: np.ndarray, events: np.ndarray, stage: int) -> np.nd
 
 
 def _without_other_links(wide: Weighing, rows: np.ndarray, port: int, stage: int) -> np.ndarray:
-    ports, is_kept = wide.rows["path"]["ports"][np.arange(len(wide.rows)), wide.hops], np.ones(len(rows), bool)
+    ports, is_kept = wide.own_hops["ports"], np.ones(len(rows), bool)
     is_kept[wide.numbers[(ports[:, stage] != port) & ((wide.shares > 0.5) | (ports[:, 1 - stage] == port))]] = False
     return take(rows, np.flatnonzero(is_kept))
 
@@ -124,9 +123,7 @@ def _split(known: Known, fault: np.void, hops: np.ndarray, events: np.ndarray, s
         return none
     if len(bad) > 1 and np.array_equal(np.sort(ports[bad]), np.intersect1d(ports, ports_beside(graph, ports[bad[0]]))):
         return none  # no other link of their chip was spared
-    probed = np.array(
-        [probed_by(known.places, on_port(known.places, fault, port, stage)) for port in ports.tolist()]
-    ).clip(1)
+    probed = np.maximum([probed_by(known.places, on_port(known.places, fault, at, stage)) for at in ports.tolist()], 1)
     spared = min(probed.sum(), float(fault["probed"])) - probed[bad].sum()  # only those that the wide fault would hit
     if spared < 1 or (stray - 1) / spared > CLEAN_SHARE * (lost[bad] / probed[bad]).min():
         return none
@@ -143,14 +140,10 @@ def _pair_of(known: Known, wide: Weighing, hops: np.ndarray, port: int) -> Split
     graph, fault, stage = known.places.graph, wide.fault, int(known.faults[wide.fault["node"]]["slot"]) & 1
     ports = ports_beside(graph, port)
     is_there = np.isin(hops["ports"][:, stage], ports)
-    is_theirs = (
-        fault["slot"] - stage in (BY_SIDE, BY_CHIP) and np.average(is_there, weights=wide.shares) > 1 - STRAY_SHARE
-    )
-    return (
-        Split(math.inf, stage, ports.tolist())
-        if len(ports) == 2 and is_theirs and _shows_loss(known, ports).all()
-        else None
-    )
+    if len(ports) != 2 or fault["slot"] - stage not in (BY_SIDE, BY_CHIP) or not _shows_loss(known, ports).all():
+        return None
+    is_theirs = np.average(is_there, weights=wide.shares) > 1 - STRAY_SHARE
+    return Split(math.inf, stage, ports.tolist()) if is_theirs else None
 
 
 def ports_beside(graph: Graph, port: int) -> np.ndarray:

@@ -10,6 +10,7 @@ import structlog
 from hopsight.base.records import Wait
 from hopsight.cluster.messages import LARGE, PINNED, SLOW_HOST, UNMARKED
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import changed
 from hopsight.localizer.evidence.losses import EATEN, take
 from hopsight.localizer.evidence.places import BY_ALL
 from hopsight.localizer.evidence.policers import LOOPBACKS
@@ -166,12 +167,8 @@ class Following:
         trial.aim = beside or trial.aim
         if is_by_size and trial.stage is Stage.proved:
             trial.aim = replace(trial.aim, cell=trial.aim.cell | LARGE)
-        if (
-            second
-            and trial.fault is not None
-            and is_narrow(trial.fault)
-            and not NONE != second.fault["port"] == trial.fault["port"]
-        ):
+        first = trial.fault
+        if second and first is not None and is_narrow(first) and not NONE != second.fault["port"] == first["port"]:
             self._pursue(trial, second, now)
 
     def close_count(self, trial: Trial, now: float) -> None:
@@ -208,10 +205,9 @@ class Following:
             return True
         if not (is_on_link.py_func(graph, first) and is_on_link.py_func(graph, second)):
             return False
-        peer, logged = int(graph.peer[second["port"]]), evidence.log.since(0)
+        peer, lately = int(graph.peer[second["port"]]), evidence.log.after(now - SILENT_S)
         if peer >= len(self._site.fabric) or graph.chip[ports_of(graph, trial.node)].any():
             return False  # a prober has no alert, and a link of a line chip is named from this end
-        lately = logged[np.searchsorted(logged["at"], now - SILENT_S) :]
         if not evidence.mirrors.is_heard(now)[peer] or could_lose(evidence.places, first, lately).sum() < LEAST_EVENTS:
             return False
         if peer in self._trials and self._trials[peer].wait is Wait.far_end and second["rate"] > 1 / 2:
@@ -240,12 +236,8 @@ class Following:
 
     def _pursue(self, trial: Trial, second: Weighing, now: float) -> None:
         """Once it pages the trial follows it, and the first fault is set aside until it ends."""
-        trial.lead, trial.aim, trial.rival, trial.second_at = (
-            second.fault,
-            self._trials.aim_for(second),
-            second.rival,
-            now,
-        )
+        trial.lead, trial.rival, trial.second_at = second.fault, second.rival, now
+        trial.aim = self._trials.aim_for(second)
         trial.move(Stage.proved, now)
         match check(self._evidence, second, now):
             case Wait() as wait:
@@ -378,8 +370,7 @@ class Following:
         looks_shut = evidence.only_looks_shut(followed.fault)
         lost_at = followed.listed_at if followed.is_apart else trial.lost_at
         if looks_shut or not evidence.can_loop[trial.node] or now - max(spell.probed_at, lost_at) > ACTIVE_S:
-            followed.fault = np.array([followed.fault])[0]
-            followed.fault["sort"] &= ~PINNED  # routed probes must do
+            followed.fault = changed(followed.fault, sort=followed.fault["sort"] & ~PINNED)  # routed probes must do
         crossed = count_telling(evidence, followed, looks_shut, now)
         if is_out_of_use(evidence, followed.fault, now):
             followed.unused_at = now
