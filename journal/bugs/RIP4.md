@@ -10,3 +10,5 @@
 **Cause.** Two links cost two rare causes, so the whole leaf explained the shadows best. That sighting stood in for the control that nearly all of a switch's links lose.
 
 **Fix.** As for [SHA1](SHA1.md): the marked losses must pass that control themselves. The test fails on two of its three seeds without it. The case was run again only in the simulator.
+
+**It came back** on seed 2, when other changes moved the run: 1 of 31 losses lay on the third link, and that counted as a link that loses. Among 8 or more losses for each link, one no longer does.

@@ -10,6 +10,7 @@ import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import changed
+from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
 from hopsight.localizer.experiment.findings import Findings
@@ -19,6 +20,7 @@ from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.tuning import LEAST_EVENTS, PRECISE_ODDS, RIVAL_ODDS, SMALL_SHARE, TINY_SHARE
+from hopsight.topology.graph import NONE
 
 
 def weigh_in_place(
@@ -52,5 +54,7 @@ def _has_only_strays(evidence: Evidence, faults: Sequence[Followed], best: Weigh
     for followed in faults:
         if followed is faults[0] or followed.is_part:
             is_away &= ~may_be_there(evidence.places, followed.fault, best.rows)
-    on, away = events @ is_on, events @ is_away
-    return bool(on >= LEAST_EVENTS - 1 and away < min(max(LEAST_EVENTS, TINY_SHARE * on), SMALL_SHARE * on))
+    on, away, port = events @ is_on, events @ is_away, faults[0].fault["port"]
+    is_dead = port != NONE and evidence.links.table["state"][port] == State.dead  # so loopbacks go round it
+    is_shown = is_dead or on >= LEAST_EVENTS - 1
+    return bool(is_shown and away < min(max(LEAST_EVENTS, TINY_SHARE * on), SMALL_SHARE * on))
