@@ -18,7 +18,7 @@ The playbacks ran on a busy Xeon, where the same code varied by up to a tenth fr
 | cores, on the main threads | | |
 | --- | --- | --- |
 | **7 owners** | **3.05** | of the six cells of pods: alerts and their experiments 0.59, reading evidence 0.54, orders 0.44, weighing 0.32, views 0.21, following 0.11, each period's sums 0.12, reviews 0.07 |
-| **7 standbys** | **1.34** | about two fifths reading evidence, and a third weighing |
+| **7 standbys** | **1.34** | in the smaller drill, two fifths was reading evidence and a quarter weighing |
 | localizers' messages and waking | 0.40 | |
 | **6 analyzers** | **2.90** | looks 1.00, parsing copies 0.55, receiving and waking 0.50, sorting and sending copies 0.24, joining 0.18, seals 0.12 |
 
@@ -49,7 +49,7 @@ In a drill with failing owners it then paged a loss of 2% again as 22%. Only los
 ## A capture that is behind
 
 From 0.3 s, every switch read `partial`. But a look waits 1.2 s for all captures, so no evidence is lost until then. Nearly every probe has a copy in each capture, so nothing is gained by looking at some probes sooner.
-In a simulation of ten switches, with that rule off, one capture of three was held back:
+In a simulation of twelve switches, with that rule off, one capture of three was held back:
 
 | behind | 0 | 0.3 s | 0.6 s | 0.9 s | 1.5 s |
 | --- | --- | --- | --- | --- | --- |
