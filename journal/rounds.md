@@ -46,6 +46,18 @@ The profile also showed a step being compiled on duty, the first time that a fol
 **The lazier standby widened an old bug.** A pass reads the evidence and then opens trials, and a table counted that reading's losses without its probes. A standby opens its trial while the owner's probes are already being lost.
 In a drill with failing owners it then paged a loss of 2% again as 22%. Only losses that are read after the trial has opened now count.
 
+## Owners failing, at full size
+
+One run of `benchmarks/cell_owners.py` on `larkfield-production` (886d9286: the lazier standby, before that mend and the cheaper look). Six times a machine was killed, paused or cut off for 6 s. **It failed.**
+
+- The standbys took over 0.45 to 0.94 s after the failure, and the six faults that began at those moments were paged in 2.8 to 5.0 s. No alert was false.
+- Of 306 faults, two were paged late, after 10.7 and 11.1 s. The slow pages came after the kill at 86 s, when most switches read `partial` for over 20 s. The cause was not found: see [CELL7](bugs/CELL7.md).
+- Three alerts of one cell were resolved 63 to 66 s after their faults, where 60 are promised. Their owner was paused as the faults ended, and its successor was cut off 22 to 27 s into their clean spell.
+  They were resolved 31 to 37 s after that cut, so it probably began the spell again.
+- Owners took 3.29 cores, standbys 1.44 and analyzers 2.89. With more failures that is not comparable with the profile above, so **no saving has been shown at full size.**
+
+The old code was not run beside it.
+
 ## A capture that is behind
 
 From 0.3 s, every switch read `partial`. But a look waits 1.2 s for all captures, so no evidence is lost until then. Nearly every probe has a copy in each capture, so nothing is gained by looking at some probes sooner.

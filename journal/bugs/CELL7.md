@@ -9,4 +9,5 @@
 
 **Cause, in part.** A paused or cut-off analyzer holds up the whole fleet's evidence for 1 to 2.5 s, on top of a slow start where probers are short of CPU. [The journal](../cell-ownership.md#where-a-failure-loses-its-seconds) has the rest.
 
-**Fix.** [CELL6](CELL6.md) was mended after those runs, and they were not repeated.
+**Fix.** [CELL6](CELL6.md) was mended after those runs, and they were not repeated then.
+[A later run](../rounds.md#owners-failing-at-full-size) paged 304 of 306 in time, and resolved three alerts up to 6 s late.
