@@ -28,11 +28,21 @@ A test at hopsight's own rate would take a second for each switch. A burst of 10
 
 | choice | why |
 | --- | --- |
-| half a second to empty the bucket, then half a second that is counted | one burst measures the bucket and not the rate |
-| one probe for each half, sent over and over | building and decoding each packet in Python is far too slow. Copies are grouped by their source and last bytes, and one of each group is decoded. The token, not the time of arrival, tells the halves apart, since copies can be 0.8 s late |
+| half a second to empty the bucket, then half a second that is counted; 4 s and half a second before a limit is given | one burst measures the bucket and not the rate |
+| one probe for each of the two, sent over and over | building and decoding each packet in Python is far too slow. The token, not the time of arrival, tells them apart, since copies can be seconds late |
 | a first step of 400 a second | it gives the copies for each probe, so a mirror that merely loses 30% has no limit |
-| loopbacks, not probes to hosts | 64,000 a second would break `nic_cap`. So a switch without IP-in-IP is not measured |
+| loopbacks, not probes to hosts | 30,000 a second would break `nic_cap`. So a switch without IP-in-IP is not measured |
 | with `--copies`, another switch must have passed more | `tcpdump` drops unnoticed. So a top switch is measured only from an interface |
+
+An independent test of the first version found five wrong answers.
+
+| what it did | what came of it | now |
+| --- | --- | --- |
+| sent small probes | a policer that counts bits, as EOS's does, read about 13 times too high. The test on Linux hid that, since its queue was sized for those probes | large ones |
+| sent 10 ms of probes at once | 20,000 read as 9,900 behind a bucket of 100 | runs of 24, as a trial sends |
+| emptied the bucket for only half a second | a true limit with a bucket of a second was called exceeded | the last rate is repeated for 4 s |
+| counted the copies that had come after 1.5 s | 10,000 read as 7,900 at a lossy mirror, and 8,200 at a late one | it allows for the loss at the first step, and waits while copies come |
+| said "passed all that was sent" | also with 22% held back, or 95% lost | a bar of 15%, other words, and no answer where most are lost |
 
 In the lab, limits of 5,000 and 20,000 are read within 6%. On Linux a `tbf` queue in front of Open vSwitch's ERSPAN port is read within 15%. The highest rate tried on real interfaces is 6,400 a second.
 

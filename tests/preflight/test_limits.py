@@ -37,6 +37,27 @@ def test_each_limit_is_measured_though_those_above_it_are_overrun_and_goes_into_
     assert report.passed and kinds(report).count("limit_not_met") == 1
 
 
+@pytest.mark.parametrize(
+    "events",
+    [
+        pytest.param([policer(TOR, 10_000) | {"burst": 50}], id="a small bucket"),
+        pytest.param([policer(TOR, 10_000) | {"burst": 10_000}], id="a bucket of a second"),
+        pytest.param([policer(TOR, 10_000), {"kind": "mirror_loss", "switch": TOR, "rate": 0.2}], id="a lossy mirror"),
+        pytest.param(
+            [policer(TOR, 10_000), {"kind": "mirror_delay", "switch": TOR, "delay_ms": [500, 2000]}], id="late"
+        ),
+    ],
+)
+def test_a_true_limit_is_borne_out(events: list[dict]) -> None:
+    lab = Lab(*events)
+    lab.switches[TOR].mirror = lab.switches[TOR].mirror.model_copy(update={"limit": 10_000})
+    assert kinds(measure(lab, most=15_000)) == ["limit_as_stated"]
+
+
+def test_nothing_is_said_of_a_mirror_that_loses_most_copies() -> None:
+    assert kinds(measure(Lab({"kind": "mirror_loss", "switch": TOR, "rate": 0.7}))) == ["limit_untested"]
+
+
 def test_a_mirror_that_merely_loses_copies_has_no_limit() -> None:
     assert kinds(measure(Lab({"kind": "mirror_loss", "switch": TOR, "rate": 0.3}))) == ["limit_not_met"]
 
@@ -56,7 +77,7 @@ def test_a_stated_limit_is_held_to_what_passes(true: int, kind: str, written: di
 @pytest.mark.parametrize(("unwrapped", "most_sent"), [(0, 0), (200, 0), (3000, 9000)])
 def test_a_switch_that_is_slow_to_end_ip_in_ip_is_not_flooded(unwrapped: int, most_sent: int) -> None:
     lab = Lab(policer(TOR, unwrapped, "decap_limit"))
-    report = measure(lab, most=250_000)
+    report = measure(lab, most=100_000)
     assert kinds(report) == ["limit_untested"] and changes(report) == {} and lab.sent <= most_sent
 
 

@@ -14,7 +14,7 @@ import pytest
 
 from hopsight.base.inputs import read_model
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
-from hopsight.wire.probe import ID_BYTES, IP_BYTES, TCP_BYTES
+from hopsight.wire.probe import MTU
 from hopsight_lab.cluster.local import CONFIG, wait_until_ready
 from hopsight_lab.linux import bgp, clos, namespaces
 from hopsight_lab.linux.namespaces import inside, shell
@@ -98,8 +98,8 @@ def test_it_finds_what_is_amiss_on_real_switches_and_hosts(tmp_path: Path) -> No
 
 def test_it_measures_a_real_policer(tmp_path: Path) -> None:
     def test(_: LinuxSite) -> None:
-        frame = 14 + 2 * IP_BYTES + TCP_BYTES + ID_BYTES  # of a flood's probe
-        shell("far", [f"tc qdisc add dev copies root tbf rate {1500 * frame}bps burst {150 * frame} limit 2000"])
+        frame = 14 + MTU  # it counts bytes, as EOS does, and is set for so many of the largest
+        shell("far", [f"tc qdisc add dev copies root tbf rate {1500 * frame}bps burst {150 * frame} limit {2 * frame}"])
         preflight(tmp_path, "--only", "far", "--limits", "6400", "--out", tmp_path / "measured.yaml")
         switches = read_model(tmp_path / "measured.yaml", TopologyFile).switches
         limits = {switch.name: switch.mirror.limit for switch in switches if switch.mirror.limit}

@@ -42,9 +42,9 @@ def preflight(
         int | None,
         typer.Option(
             min=2000,
-            max=250_000,
+            max=100_000,
             metavar="RATE",
-            help="Also measure each mirror's limit, with up to so many probes a second. That overruns its policer.",
+            help="Also measure each mirror's limit, with up to so many large probes a second. It is overrun.",
         ),
     ] = None,
     out: Annotated[Path | None, typer.Option(help="Write the topology here, with the mirrors as measured.")] = None,
@@ -86,7 +86,7 @@ def preflight(
     report = Report.of_families({survey.family: judge(survey, described) for survey in surveys})
     if limits:
         seconds = math.ceil(len(surveys[0].switches) * seconds_for_each(limits))
-        print(f"Measuring the mirrors' limits, which takes up to {seconds:,} s.", file=sys.stderr)
+        print(f"Measuring the mirrors' limits, which takes about {seconds:,} s.", file=sys.stderr)
         measure_limits(surveys[0], wire, limits, report, may_lose_copies=bool(copies))
     if as_json:
         print(report.model_dump_json())

@@ -72,5 +72,5 @@ class Interfaces:
                 for packets in iter(tap.receive, None) if tap else ():
                     found += unpack(packets)
         if self._answers.overflows() or (self._copies and self._copies.overflows()):
-            raise BadInput("this machine could not keep up. Lower --rate, and stop any prober that is running")
+            raise BadInput("this machine could not keep up. Lower the rate, and stop any prober that is running")
         return answers, [*copies, *self._drain_pipes()]

@@ -1,37 +1,52 @@
-"""Measures a mirror's policer: loopbacks are sent through its switch at rising rates, until their copies fall short."""
+"""Measures a mirror's policer: loopbacks are sent through its switch at rising rates, until their copies fall short.
+
+They are large, as most of a trial's are, since some policers count bits. They leave in runs, as a trial's do.
+"""
 
 import math
 from collections import Counter
-from collections.abc import Iterator
 from typing import NamedTuple
 
+from hopsight.base.inputs import BadInput
+from hopsight.plan.rounds import RUN
 from hopsight.preflight.probes import Probe, Test
 from hopsight.preflight.report import Report
 from hopsight.preflight.survey import BURST, LEAST_OF_BURST, SETTLE_S, Survey, Wire
 from hopsight.topology.schema import LEAST_LIMIT
 
 FIRST_RATE, RATE_STEP = 400, 4  # chosen: the first is under any limit that can be stated, with egress copies too
-FLOOD_S, LOT_S = 0.5, 0.01  # derived: with a third too many, a policer that saves a tenth of a second runs dry in time
-SHORT_SHARE = 0.75  # chosen: of the copies that came at the first rate. With fewer, they are being policed
-SAME_SHARE = 0.85  # chosen: a measured limit that is so near the stated one is that one
+FIRST_S = 2.0  # derived: at that rate, so that a mirror's ordinary loss is known to a few percent
+STEP_S = 0.5  # derived: with a fifth too many, a policer that saves a tenth of a second runs dry in this time
+LONG_S = 4.0  # chosen: the same for one that saves seconds, before anything is said of a limit
+LATEST_S = 8.0  # chosen: the longest wait for copies that keep coming
+SAME_SHARE = 0.85  # chosen: of another rate. A smaller difference may be chance
 
 
 class Flood(NamedTuple):
-    """All but `answered` are a second."""
+    """All are a second."""
 
     probes: float
-    answered: float  # their share
     copies: float  # from the switch
     others: float  # the most from any other switch
 
+    @property
+    def each(self) -> float:
+        """The copies for each probe."""
+        return self.copies / self.probes
+
+
+class Unmeasured(Exception):
+    """Why a limit was not measured."""
+
 
 def rates_up_to(most: int) -> list[int]:
+    """Those after the first."""
     steps = math.ceil(math.log(most / FIRST_RATE, RATE_STEP))
-    return [min(FIRST_RATE * RATE_STEP**step, most) for step in range(steps + 1)]
+    return [min(FIRST_RATE * RATE_STEP**step, most) for step in range(1, steps + 1)]
 
 
 def seconds_for_each(most: int) -> float:
-    return len(rates_up_to(most)) * (2 * FLOOD_S + SETTLE_S)
+    return FIRST_S + len(rates_up_to(most)) * (2 * STEP_S + SETTLE_S) + LONG_S + STEP_S + 2 * SETTLE_S
 
 
 def measure_limits(survey: Survey, wire: Wire, most: int, report: Report, may_lose_copies: bool = False) -> None:
@@ -39,25 +54,41 @@ def measure_limits(survey: Survey, wire: Wire, most: int, report: Report, may_lo
     If the capture `may_lose_copies` unnoticed, another switch's copies must show that it was keeping up."""
     names, back = survey.fabric.names, Counter(p.route[0] for p in survey.probes if p.test == Test.burst and p.answer)
     for switch in (switch for switch in survey.switches if names[switch] in survey.erspan):
-        floods = list(_floods(survey, wire, switch, most)) if back[switch] >= LEAST_OF_BURST * BURST else []
-        if not floods or floods[-1].answered < LEAST_OF_BURST or not floods[0].copies:
-            text = "its mirror's limit was not measured, since too few loopbacks or copies come back from it"
-            report.add("limit_untested", [names[switch]], text)
-        elif may_lose_copies and _is_short(floods[0], last := floods[-1]) and SAME_SHARE * last.others < last.copies:
-            text = "its mirror's limit was not measured, since it may be the capture that loses its copies"
-            report.add("limit_untested", [names[switch]], text)
-        else:
-            _judge(names[switch], int(survey.fabric.stated_limits[switch]), floods, report)
+        try:
+            if back[switch] < LEAST_OF_BURST * BURST:
+                raise Unmeasured("too few loopbacks come back from it")
+            _measure(survey, wire, switch, most, report, may_lose_copies)
+        except Unmeasured as why:
+            report.add("limit_untested", [names[switch]], f"its mirror's limit was not measured, since {why}")
 
 
-def _judge(name: str, stated: int, floods: list[Flood], report: Report) -> None:
-    passed = int(float(f"{floods[-1].copies:.2g}"))
-    is_policed, is_above = _is_short(floods[0], floods[-1]), 0 < stated < SAME_SHARE * passed
-    if is_above:
+def _measure(survey: Survey, wire: Wire, switch: int, most: int, report: Report, may_lose_copies: bool) -> None:
+    first, stated = _flood(survey, wire, switch, FIRST_RATE, 0, FIRST_S), int(survey.fabric.stated_limits[switch])
+    if (delivered := min(first.each / max(math.ceil(SAME_SHARE * first.each), 1), 1)) < 1 / 2:
+        raise Unmeasured("most of its copies are missing even at a low rate")
+
+    def passed(flood: Flood) -> int:
+        return int(float(f"{flood.copies / delivered:.2g}"))
+
+    def is_policed(flood: Flood) -> bool:
+        return flood.each < SAME_SHARE * first.each
+
+    for rate in rates_up_to(most):
+        if is_policed(last := _flood(survey, wire, switch, rate, STEP_S, STEP_S)):
+            break
+    if is_policed(last) or 0 < stated < SAME_SHARE * passed(last):
+        last = _flood(survey, wire, switch, rate, LONG_S, STEP_S)
+    if may_lose_copies and is_policed(last) and SAME_SHARE * last.others < last.copies:
+        raise Unmeasured("it may be the capture that loses its copies")
+    _judge(survey.fabric.names[switch], stated, passed(last), is_policed(last), report)
+
+
+def _judge(name: str, stated: int, passed: int, is_policed: bool, report: Report) -> None:
+    if 0 < stated < SAME_SHARE * passed:
         text = f"its mirror passes more than its `mirror.limit` of {stated:,}, so `hopsight plan` gives too low a peak"
         report.add("limit_exceeded", [name], text, "Load the policer that `hopsight mirror-config` prints")
     elif not is_policed:
-        report.add("limit_not_met", [name], "its mirror passed all that was sent. A higher --limits may find a limit")
+        report.add("limit_not_met", [name], "no limit of its mirror showed. A higher --limits may find one")
     elif passed < LEAST_LIMIT:
         text = f"its mirror passes under {LEAST_LIMIT:,} copies a second, which is too few for most alerts"
         report.add("mirror_limited", [name], text, "Raise the mirror's rate limit")
@@ -69,34 +100,34 @@ def _judge(name: str, stated: int, floods: list[Flood], report: Report) -> None:
         report.add("limit_measured", [name], text + f", and the topology says {stated:,}" * bool(stated), change)
 
 
-def _is_short(first: Flood, flood: Flood) -> bool:
-    return flood.copies / flood.probes < SHORT_SHARE * first.copies / first.probes
-
-
-def _floods(survey: Survey, wire: Wire, switch: int, most: int) -> Iterator[Flood]:
-    """They end with the first that loses copies or loopbacks."""
-    first = None
-    for rate in rates_up_to(most):
-        yield (flood := _flood(survey, wire, switch, rate))
-        first = first or flood
-        if flood.answered < LEAST_OF_BURST or not first.copies or _is_short(first, flood):
-            return
-
-
-def _flood(survey: Survey, wire: Wire, switch: int, rate: int) -> Flood:
-    """Its first half uses up what the policer has saved, and only the second is counted. Each half is one probe, sent
+def _flood(survey: Survey, wire: Wire, switch: int, rate: int, lead_s: float, counted_s: float) -> Flood:
+    """Its lead uses up what the policer has saved, and only the rest is counted. Each of the two is one probe, sent
     over and over. Only its outer layer is marked, so most switches copy nothing on its way home."""
-    traffic, lot, lots = next(iter(survey.probing.classes.values())), math.ceil(rate * LOT_S), round(FLOOD_S / LOT_S)
-    answers, copies = list[bytes](), list[bytes]()
-    for _ in range(2):
-        probe, began_at = Probe(Test.flood, (switch,), (traffic.mark, traffic.dscp)), wire.now
-        packets = survey.packets_of([probe]) * lot
-        for _ in range(lots):
-            for kept, more in zip((answers, copies), wire.exchange(packets, LOT_S), strict=True):
-                kept += more
-    seconds = wire.now - began_at
-    for kept, more in zip((answers, copies), wire.exchange([], SETTLE_S), strict=True):
-        kept += more
-    answered, by_switch = survey.count_for(probe, answers, copies)
-    own, others = by_switch.pop(survey.fabric.names[switch], 0), max(by_switch.values(), default=0)
-    return Flood(lot * lots / seconds, answered / (lot * lots), own / seconds, others / seconds)
+    traffic, lot = next(iter(survey.probing.classes.values())), min(RUN, math.ceil(rate / 100))
+    probes = [Probe(Test.flood, (switch,), (traffic.mark, traffic.dscp), is_large=True) for _ in range(2)]
+    (lead, counted), lots = survey.packets_of(probes), round(counted_s * rate / lot)
+    answers, copies = 0, Counter[str]()
+
+    def exchange(packets: list[bytes], seconds: float) -> None:
+        nonlocal answers
+        try:
+            answered, by_switch = survey.count_for(counted, *wire.exchange(packets, seconds))
+        except BadInput as error:
+            raise Unmeasured(f"at {rate:,} probes a second, {error}") from error
+        answers += answered
+        copies.update(by_switch)
+
+    for _ in range(round(lead_s * rate / lot)):
+        exchange([lead] * lot, lot / rate)
+    began_at = wire.now
+    for _ in range(lots):
+        exchange([counted] * lot, lot / rate)
+    ended_at, before = wire.now, -1
+    exchange([], SETTLE_S - STEP_S)
+    while before < copies.total() and wire.now < ended_at + LATEST_S:
+        before = copies.total()
+        exchange([], STEP_S)
+    if answers < LEAST_OF_BURST * lot * lots:
+        raise Unmeasured("too few loopbacks come back from it")
+    own, others, seconds = copies.pop(survey.fabric.names[switch], 0), max([0, *copies.values()]), ended_at - began_at
+    return Flood(lot * lots / seconds, own / seconds, others / seconds)

@@ -15,7 +15,7 @@ from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import build_graph
 from hopsight.topology.reach import reach_of
 from hopsight.wire.layout import IPV6, LAYOUTS, layout_of
-from hopsight.wire.probe import ID_BYTES, MTU, TCP_BYTES
+from hopsight.wire.probe import MTU
 
 TRIES = 3  # chosen: so that a probe or a copy that is lost by chance shows nothing
 ENTRY_TRIES = 12  # derived: a mirror that misses three copies in ten misses so many at one port in two million
@@ -23,6 +23,7 @@ BURST = 100  # chosen: probes back to back. It is four of hopsight's own runs, a
 LEAST_OF_BURST = 0.8  # chosen: with more of a burst than this, what is missing may be chance
 LEAST_TO_RACK = 24  # chosen: marked probes of each class, so that the switches of a small fabric meet enough replies
 AT_ONCE = 10
+PORTS_AND_SEQUENCE, HEAD_BYTES = 8, 256  # the first bytes of TCP; and those of a copy among which they are
 SETTLE_S = 1.5  # chosen: the wait for the last answers and copies
 
 
@@ -56,6 +57,7 @@ class Survey:
         self.beyond = [fabric.names[switch] for switch in chosen if not reached[switch]]  # for other probers
         self.probes: list[Probe] = []  # in order of token
         self.erspan = defaultdict[str, Counter[int]](Counter)  # each switch's copies, by type
+        self._switch_at: dict[bytes, str] = {}  # by the source address of its copies
         self._has_address, self._is_addressed = (
             has_family(fabric, keys, self.family) for keys in (fabric.address, fabric.target_address)
         )
@@ -144,20 +146,17 @@ class Survey:
             for at, probe in enumerate(probes)
         ]
 
-    def count_for(self, probe: Probe, answers: list[bytes], copies: list[bytes]) -> tuple[int, Counter[str]]:
-        """For a probe that was sent many times: its answers, and its copies by switch. Decoding is slow, so of the
-        copies that have one source and end alike, only one is decoded."""
-        answered, by_switch, alike = 0, Counter[str](), defaultdict[tuple[bytes, bytes], list[bytes]](list)
-        for packet, count in Counter(answers).items():
-            answered += count * any(self._probe_of(it) is probe for it in read_answer(packet, self.probing.port)[0])
-        for packet in copies:
+    def count_for(self, sent: bytes, answers: list[bytes], copies: list[bytes]) -> tuple[int, Counter[str]]:
+        """For a loopback of one layer that was sent many times: its answers, and its copies by switch. Decoding is
+        slow, so they are known by their ports and sequence number, and each source's first copy is decoded."""
+        mark, by_switch = sent[2 * self._layout.header_bytes :][:PORTS_AND_SEQUENCE], Counter[str]()
+        for packet in (packet for packet in copies if mark in packet[:HEAD_BYTES]):
             source = packet[8:24] if layout_of(packet) == IPV6 else packet[12:16]
-            alike[source, packet[-TCP_BYTES - ID_BYTES :]].append(packet)
-        for packets in alike.values():
-            copy = self._decoder.decode(0, packets[0])
-            if copy and copy.token is not None and self._probe_of(copy.token) is probe:
-                by_switch[copy.switch] += len(packets)
-        return answered, by_switch
+            if source not in self._switch_at and (copy := self._decoder.decode(0, packet)):
+                self._switch_at[source] = copy.switch
+            if source in self._switch_at:
+                by_switch[self._switch_at[source]] += 1
+        return sum(mark in packet[:HEAD_BYTES] for packet in answers), by_switch
 
     def _probe_of(self, token: int) -> Probe | None:
         number = (token - self._first_token) % 2**32
