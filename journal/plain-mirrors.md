@@ -2,7 +2,7 @@
 
 **Decision:** mend how probes are shared out, and build no marks by segment. In a large fleet a suspect's own mirror allows 8 to 17 marked losses a second, which is enough.
 The time went elsewhere: repeats were cut in the whole fleet, the probers halved the orders for new pages, shadows were never sent, and ToRs were tried with probes that prove nothing.
-A topology may also state each mirror's limit. **The drill at full size does not yet pass:** see [the last runs](#at-full-size).
+A topology may also state each mirror's limit. **The drill at full size does not yet pass:** its last traced run paged all in time, but too many switches read `partial`. See [the second look](#a-second-look-at-full-size).
 
 The gear has no sequence numbers and no egress copies. Its mirrors pass 20,000 copies a second at ToRs and leaves, 50,000 at spines and 200,000 at borders.
 
@@ -71,17 +71,65 @@ What is left of `partial` is not the policers' doing: one seed had 19% with them
 | repeats alone | 32.7 | 287 | 4.5, 15.0, 18.1 | 0 | 87% |
 | 1df1e3a9: all but the count of outages, and misread limits | 31.8 | 294 | 3.8, 11.4, 14.3 | 0 | 86% |
 
-Three of those six late faults began while an analyzer was dead. The later mends have not been run at this size, and `tenth-plain-mirrors` not at all. A stated limit has been simulated, but not drilled.
+Three of those six late faults began while an analyzer was dead.
+
+## A second look at full size
+
+Each owner logged its urgent trials three times a second, and why its switches read `partial` every 4 s. `tenth-plain-mirrors` already passed, with a p99 of 4.2 s and 3.6% `partial`.
+
+| cause | what it did | the mend |
+| --- | --- | --- |
+| A switch without egress copies was treated as one whose mirror misses most | all the runs that one outage took counted as one, so a run of 24 gave a fifth of its odds against a deep queue. Six of the ten slowest pages were for outages | each run counts, unless the mirror does miss many |
+| A limit was the most in any half-second report | a busy analyzer's reports are of a longer time, and a dead one's last report stayed in the sum. 20,000 read as 25,000 to 31,000, so trials ran overrun | copies are divided by the true time, and old reports are dropped |
+| A switch's own reading stood against its level's | one read 6,000 for a whole trial | five policed mirrors of a level outweigh it |
+| A level's limit was forgotten after a minute without an overrun | the next trial overran its mirror again | it is kept for 15 minutes |
+| A link that lost 2% was taken to swamp its switch's mirror with repeats | the whole fleet's repeats were cut for 3 s, and 50% to 99% of ToRs then read `partial` for 10 s. That happened three times a run | a cut begins only if so many repeats are really seen. **That is not enough:** see below |
+| A ToR's loss of replies needs 14 to 20 marked losses to be `critical` | it was the slowest ordinary fault | its rack's unmarked losses add to the odds, as where no loopback goes |
+| Loopbacks to a ToR without egress copies stopped once three losses were due | by chance one such trial in twenty then had only routed probes, which prove nothing | they go on until six are due |
+
+One run each, on 32 cores and different seeds. Each row adds to the one above. From the fourth on, the probers also had a higher `max_rate`, which took production's `partial` from 12% to 5%.
+
+| | in time, of 300 | p50, p99, worst s | mean s: outages at a ToR (7); a ToR's replies (59) | `partial` |
+| --- | --- | --- | --- | --- |
+| 7f78eea2 | 297 | 3.2, 9.9, 11.3 | 8.5; 4.3 | 19% |
+| the same, traced | 298 | 3.2, 9.9, never | 8.7; 4.2 | 15% |
+| each run counts; limits over a whole second; more shadows; a link's loss divided by its side's links | 297 | 3.1, 7.8, 15.6 | 3.8; 4.5 | 14% |
+| limits by single reports and their true time; the rack's losses | 298 | 3.0, 7.4, 11.5 | 5.5; 4.1 | 9.9% |
+| repeats as seen, in place of that division | **300** | 2.9, 6.3, 9.1 | 5.3; 3.6 | 9.8% |
+
+No run had a false alert. The code that was kept lacks the extra shadows, and needs five policed mirrors where these runs needed two.
+On real processes at a tenth of the size, six outages at ToRs took 7.6 s on average before the first mend, and 5.0 s with it and with limits that read half too low.
+
+### What failed
+
+- **Limits over a whole second,** to leave out what a policer has saved. Most overruns are briefer, so limits read 10,000 to 16,000, and nothing then overran them to show more.
+- **Three times the shadows** for a suspect that has lost a marked loopback ([the patch](patches/more-shadows.patch)). Leaves and spines were paged about 0.4 s sooner, in runs with other changes too, and ToRs no sooner.
+  A small fabric with limits of 5,000 then missed its page, so it was dropped.
+- **Either guard on the cut of repeats, alone.** With a link's loss divided, one or two cuts a run were left, for outages or while a node was away. With repeats as seen, two were left, one of them beside a 2% link whose route was being boosted.
+  [Both together](patches/one-link-cuts-no-repeats.patch) have not been run. Between such cuts and node failures, 2% to 7% of ToRs read `partial`.
+- **The simulator, for this.** At 160 to 1,000 ToRs it took 10 s for each second on a busy machine. Drills were cheaper.
+
+### With stated limits
+
+`tenth-plain-mirrors` with `states_limits: true`, on real processes and seed 84300041, passed: 30 of 30, p50 2.5 s, worst 5.5 s, and 2.7% `partial`.
+
+| copies a second | `plan`: steady, peak | the busiest switch in each half-second report: median, 99%, most |
+| --- | --- | --- |
+| border | 15,945; 200,000 | 51,000; 90,000; 114,000 |
+| spine | 3,986; 50,000 | 19,000; 59,000; 68,000 |
+| leaf | 891; 20,000 | 17,000; 29,000; 31,000 |
+| ToR | 201; 20,000 | 16,000; 26,000; 28,000 |
+
+It is the policer that keeps the peak: at one time 14 leaves and 2 ToRs had been overrun within the last minute. Its bucket and the copies' delay let half a second have about half as many again.
 
 ## Not built
 
-- **Marks by segment.** They would unload the mirrors above a suspect, which here are seldom overrun, and cannot halve a ToR's two copies of a probe and its reply. [scarce-copies.md](scarce-copies.md#why-not-marks-by-segment) has the other reasons.
-- **Measuring a limit in `preflight`.** It takes tens of thousands of probes for each switch, where that command sends about a hundred. It keeps a stated limit in the topology that it writes.
+- **Marks by segment.** They would unload the mirrors above a suspect, which here are seldom overrun, and cannot halve a ToR's two copies of a probe and its reply. No traced late page waited for them. [scarce-copies.md](scarce-copies.md#why-not-marks-by-segment) has the other reasons.
 - **Keeping all orders under every stated limit.** The policer keeps the peak, and heeding far mirrors [starved the trials](scarce-copies.md#what-was-tried).
 
 ## What is left
 
-- A ToR's loss of replies gets at most 8 marked losses a second, and `critical` takes 14 to 20.
-- Outages of 2 ms come five times a second, and about 20 must take loopbacks before a policer is ruled out. That is 4 s at best. That loopbacks and routed probes die in the same moments would show it sooner.
-- A late prober sends in bursts, so limits are then read between 11,000 and 31,000 for a true 20,000.
+- Outages of 2 ms come five times a second. On the way into a switch, 20 to 40 must take loopbacks before its own policer of IP-in-IP is ruled out, and those pages took 7 to 15 s. The shadows could show it sooner, since a policer cuts long runs.
+- In each of the last two runs one leaf's alert was not resolved within 60 s of its fault's end; in the three before, none. One had a 2% link, and the other's alert listed three faults for one. Neither was traced.
+- While a switch is sighted, the best fit to its marked losses sometimes gives it none of them, for seconds on end.
 - A localizer that takes a cell over after a failure learns the limits afresh. A stated limit avoids that.
