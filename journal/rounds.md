@@ -53,7 +53,7 @@ One run of `benchmarks/cell_owners.py` on `larkfield-production` (886d9286: the 
 - The standbys took over 0.45 to 0.94 s after the failure, and the six faults that began at those moments were paged in 2.8 to 5.0 s. No alert was false.
 - Of 306 faults, two were paged late, after 10.7 and 11.1 s. The slow pages came after the kill at 86 s, when most switches read `partial` for over 20 s. The cause was not found: see [CELL7](bugs/CELL7.md).
 - Three alerts of one cell were resolved just over 60 to 66 s after their faults, where 60 are promised. Their owner was cut off 22 to 27 s into their clean spell.
-  They were resolved 31 to 37 s after that cut, so it probably began the spell again.
+  They were resolved 31 to 37 s after that cut, so it probably began the spell again ([N966](bugs/N966.md)). On a small simulated fabric the same cut gave 42 to 44 s, with either standby.
 - Owners took 3.29 cores, standbys 1.44 and analyzers 2.89. With more failures that is not comparable with the profile above, so **no saving has been shown at full size.**
 
 The old code was not run beside it.
