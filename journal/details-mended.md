@@ -21,6 +21,7 @@ The alerts of twelve runs at full size gave the rest, for no cost at all.
 | 2% as 0.3%, at full size | routed probes counted at a ToR where none of their losses could | they are left out | shown on the bench only |
 | 0.1% as 0.38%, at full size | four losses were all of small probes, which were then singled out | that takes eight | shown on the bench only |
 | a second page for the direction ([SIX2](bugs/SIX2.md)) | a gap in the copies | such losses belie nothing | one page |
+| the same for a link (`real-gear:64200008`) | 8 probes came in by it and vanished beyond the switch, beside a leaf with a black hole | they belie its direction only if their next hop is known, and no known fault may have had them | one page |
 | no page for a spine's new fault, at full size | 45 s before, a link's page had listed the spine as a cause | that covers nothing once the link has been clean for 10 s | it pages |
 | a shut link was paged ([SIX1](bugs/SIX1.md)) | a neighbour's rate swung with the size of its probes | it stays shut beside such a fault | 0 of the 2 runs that had failed |
 

@@ -220,3 +220,17 @@ def test_loss_on_the_way_up_that_lacks_the_copies_since_the_way_down_does_not_be
     fault = whole_switch(bench, LEAF, 0.05)
     fault["mode"] = EATEN
     assert not Findings(bench.evidence, fault, bench.now).belies(Part(kind="loss", direction="up"))
+
+
+@pytest.mark.parametrize("is_own", [False, True])
+def test_what_a_faulty_switch_beyond_it_eats_does_not_belie_a_links_direction(bench, is_own: bool) -> None:
+    spine, known = "spine-1-0", bench.evidence.known
+    bench.drop(spine, 0.004, ahead="border-0")
+    bench.probe(bench.loopbacks("spine-1-*"))
+    link, eating = bench.verdict(spine).fault, whole_switch(bench, LEAF, 0.004)
+    eating["mode"] = EATEN
+    known.set(bench.number[LEAF], eating)
+    bench.drop(LEAF, 0.004, behind=spine, eats_copy=True)
+    bench.drop(spine, 0.002 * is_own, behind="border-0")
+    bench.probe(bench.loopbacks("spine-1-*"), 4)
+    assert Findings(bench.evidence, link, bench.now).belies(Part(kind="loss", direction="up")) == is_own

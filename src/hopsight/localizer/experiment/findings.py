@@ -17,6 +17,7 @@ from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WHOLE_CHIP, 
 from hopsight.localizer.experiment.rate import Rate, rate_of, supposed_ways
 from hopsight.localizer.experiment.table import (
     BACK,
+    BELYING,
     CLASS,
     ELSEWHERE,
     EVENTS,
@@ -165,7 +166,7 @@ class Findings:
             ways = self._ways(self._table)
             own, other = (ways[way] for way in ((DOWN, UP) if said.direction == "down" else (UP, DOWN)))
             is_echo = _loses_far_less(other, own, WIDE_MARGIN**2)  # its own losses, with the far end's copies missing
-            return _loses(other[ONE_WAY].sum(), other[PROBES].sum(), RIVAL_ODDS) and not is_echo
+            return _loses(other[BELYING].sum(), other[PROBES].sum(), RIVAL_ODDS) and not is_echo
         else:
             axis, spared = WAY, {"down": [UP], "up": [DOWN], "across": [DOWN, UP]}[said.direction]
         losses = self._table.losses[~self._table.losses["may_be_later"]] if axis == WAY else self._table.losses

@@ -18,7 +18,16 @@ from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import fits_a_policer, may_be_policers
-from hopsight.localizer.tuning import ACTIVE_S, GROSS_LOSS, LEAST_EVENTS, LOUD, QUIET_S, SILENT_S, WIDE_MARGIN
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    BACKGROUND,
+    GROSS_LOSS,
+    LEAST_EVENTS,
+    LOUD,
+    QUIET_S,
+    SILENT_S,
+    WIDE_MARGIN,
+)
 from hopsight.plan.rounds import join
 from hopsight.topology.graph import NONE, UP, UPPER, WAYS, Graph, ports_of, side_of
 from hopsight.topology.side_links import all_ports_of
@@ -30,8 +39,9 @@ MOMENTS = 80  # derived: into which a table's span is divided; MOMENT_S each
 # way; at another link of that link's chip; or at any other port of that side.
 HERE, BACK, SAME_CHIP, ELSEWHERE, LEFT_OUT = range(5)
 # What is counted. Losses that came together are one of the EVENTS. ONE_WAY are those of them that show in which
-# direction they were lost. UNSURE ones are in no other count: the switch may have lost them, or its hosts.
-PROBES, RUNS, LOST, EVENTS, ONE_WAY, UNSURE = range(COUNTS := 6)
+# direction they were lost. UNSURE ones are in no other count: the switch may have lost them, or its hosts. BELYING
+# are the ONE_WAY, less those that crossed the fault's link or chip BACK and that another switch may have lost.
+PROBES, RUNS, LOST, EVENTS, ONE_WAY, UNSURE, BELYING = range(COUNTS := 7)
 MOMENT, PLACE, WAY, CLASS, LOOPED, SIZE = range(6)  # the axes of each count
 # `neighbour` is the port at whose far end the same copies could have been left. `is_cut`: as a policer cuts a run.
 # `may_be_later`: so many copies were going missing that it may have got as far as a host, or its next visit.
@@ -124,6 +134,9 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
     for count, lost in ((LOST, losses["probes"] * is_sure), (EVENTS, events * is_sure), (ONE_WAY, events * is_one_way)):
         _add(counts[count], at, lost)
         _add(counts[count], back, lost * (at[PLACE] != HERE))
+    is_own = (hops["ports"][:, shared_stage(fault)] != NONE) & (rows["explained"] < BACKGROUND)
+    _add(counts[BELYING], at, events * is_one_way)
+    _add(counts[BELYING], back, events * (is_one_way & is_own & (at[PLACE] != HERE)))
     _add(counts[UNSURE], at, events * ~is_sure)
     # A loud fault's rows are a sample, and each says what share of those that it stands for were of another kind.
     of_other_size, of_other_class = events * losses["others"].T
