@@ -140,14 +140,7 @@ class Dispatcher:
         boosts = join([self.boosts(), self._repeats(now)])
         few = now - self._evidence.policers.overrun_at < SILENT_S
         rows = join([pick(rows, rows["runs"] > 0), self._top_ups.streams(now), self._slow_count.streams(now)])
-        return messages.Orders(
-            rows,
-            self._avoided(now),
-            limited,
-            boosts=boosts,
-            few_repeats=few,
-            shadows=shadows,
-        )
+        return messages.Orders(rows, self._avoided(now), limited, boosts=boosts, few_repeats=few, shadows=shadows)
 
     def _give_shadows(self, now: float) -> np.ndarray:
         """They cost the analyzers nothing, so they have an allowance of their own. Most of it, and of what is left at
@@ -259,10 +252,8 @@ class Dispatcher:
 
     def _segment(self, stream: Stream, rate: float) -> tuple:
         site, (kind, node, _, cell, run, port, marked, _) = self._site, stream
-        runs, every = (
-            int(rate / run + self._random.random()),
-            1 if run == SHORT_RUN and rate > 2 * WATCH_RATE else EVERY_MS,
-        )
+        runs = int(rate / run + self._random.random())
+        every = 1 if run == SHORT_RUN and rate > 2 * WATCH_RATE else EVERY_MS
         shape: dict[str, Any] = {
             "traffic": cell // SORTS,
             "large": bool(cell & LARGE),
@@ -315,10 +306,8 @@ class Dispatcher:
     def _avoided(self, now: float) -> Avoided:
         """What would only lose loopbacks, and so hide other faults. The baseline also spares what it would hinder."""
         evidence, graph, switches = self._evidence, self._site.graph, len(self._site.fabric)
-        ports, limits = (
-            {*evidence.links.having(State.blocked, State.shut, State.dead).tolist()},
-            evidence.policers.limits,
-        )
+        ports = {*evidence.links.having(State.blocked, State.shut, State.dead).tolist()}
+        limits = evidence.policers.limits
         nodes = {*evidence.unreachable, *np.flatnonzero(limits[LOOPBACKS] < LEAST_LOOPED).tolist()}
         spared = {*np.flatnonzero(limits[LOOPBACKS] < FULL_RATE / 2).tolist()}
         self._faulty_links.review(self._trials.values())

@@ -349,20 +349,10 @@ class Streams:
     def aimed(self, node: int, aim: Aim, rate: float, run: int) -> Stream:
         graph = self._site.graph
         if node >= len(self._site.fabric):  # only probes over all of its links tell it from one border
-            is_looped = np.isinf(
-                self._evidence.policers.limits[LOOPBACKS, graph.peer[ports_of(graph, node, LOWER)]]
-            ).all()
-            return (
-                Stream(BOUNCED, node, rate, aim.cell, run)
-                if is_looped
-                else Stream(
-                    ROUTED,
-                    self._tor_below(int(domain_at(self._site.fabric, node).has_switch.argmax())),
-                    rate,
-                    aim.cell,
-                    run,
-                )
-            )
+            if np.isinf(self._evidence.policers.limits[LOOPBACKS, graph.peer[ports_of(graph, node, LOWER)]]).all():
+                return Stream(BOUNCED, node, rate, aim.cell, run)
+            top = int(domain_at(self._site.fabric, node).has_switch.argmax())
+            return Stream(ROUTED, self._tor_below(top), rate, aim.cell, run)
         if aim.port != NONE and self._evidence.places.is_bundle[aim.port] and not aim.cell & PINNED:
             return self._hashed_over(aim.port, aim, rate, run)
         trial = None if self._is_tor(node) else self._trials.get(node)  # no rack is below a ToR's links
@@ -427,10 +417,7 @@ class Streams:
             return [Stream(ROUTED, tor, SEARCH_STEP * rate / len(below), aim.cell & ~PINNED) for tor in below]
         if aim.port != NONE and aim.side != NONE and graph.far_port[aim.port] != NONE:
             far_port = graph.far_port[aim.port]
-            peer, others = (
-                int(graph.owner[far_port]),
-                [*ports_of(graph, graph.owner[far_port], side_of(graph, far_port))],
-            )
+            others = [*ports_of(graph, peer := int(graph.owner[far_port]), side_of(graph, far_port))]
             port = self._random.choice([port for port in others if port != far_port] or [NONE])
             is_unlooped = peer < switches and not self._can_loop(peer)
             if is_unlooped and (flows := self._traced_flows(peer, Aim(aim.way, aim.cell), node)):
