@@ -65,10 +65,10 @@ They now get the usual 5 s, and a standby keeps its seals for a minute after an 
 
 - The simulator has no api nodes, so its campaigns still stop probing without a quorum. The seeded outages run on real processes, in `tests/api/test_without_the_ledger.py`.
 - Probing stops for 2 to 5 s as the outage begins, and for good after about 15 minutes, when the four reserved epochs are used up. A prober that has run for under a minute has fewer.
-- A node that restarts during the outage waits for the ledger. If it is a prober, its racks may go unwatched; if it is an api node, all probing stops.
+- A node that restarts during the outage waits for the ledger. If it is a prober, the others take its racks; if it is an api node, all probing stops.
 - If the ledger had taken an event of a switch in its last half second that no api node had read, that switch's unconfirmed events may be passed over. A fault that lasts is alerted again.
 - If a restore loses earlier events of the same switch, the unconfirmed ones get lower numbers, and Alertmanager a new page.
-- It has not been run on a large fleet. There the analyzers keep 20,000 seals each, and the older ones become unknown.
+- It has not been run at 12,000 switches. There the analyzers keep 20,000 seals each, and the older ones become unknown.
 
 ## A check by someone who did not write it
 
@@ -87,4 +87,18 @@ They now get the usual 5 s, and a standby keeps its seals for a minute after an 
 **The mend.** A node pages an unconfirmed event only for 10 s, or for as long as it has since lent batches without a break. Each loan shows that no api node has the ledger, so none can have sent an all-clear.
 The cost is that a page which Alertmanager did not take in those 10 s waits for the ledger if probing has stopped too.
 
-Not checked here: the relay, a full or slow disk, a cut between some nodes only, and a large fleet.
+## A second check, by another who did not write it
+
+| what failed meanwhile | result |
+| --- | --- |
+| a prober was killed, restarted or paused | held: 1% loss in a rack of each prober was paged in 2.8 to 2.9 s, once |
+| `hopsight probing pause` | the probes stopped, and the command failed after 13 s and said so |
+| only the api node without a way to Alertmanager had the event | held, through the relay |
+| both api nodes were paused as a restored ledger came back | **broken:** [GAP1](bugs/GAP1.md). Mended |
+| an api node's disk filled up | **all probing stopped.** The log now takes 16 MB ahead of need |
+| an api node's disk was slow | **loans waited for each other's `fdatasync`,** so at 100 ms eight probers would ask for more than it can give. They now wait together. Shown with a stand-in for the disk only |
+| `drills/tenth-no-stores.yaml`: 1,200 switches, two minutes, seed 84700001, once | passed, with 24 of 24 faults and none false. The 18 that began in the outage were decided after 0.7 to 1.9 s. Probing stopped for 4 s as it began, and 0.3% of outcomes were `insufficient_evidence`, as before it. The drill has no Alertmanager |
+
+**The tests' own check of outcomes was too weak.** It compared signed with unsigned IDs, which NumPy does as floats; 60% of a sample were then "found" among unrelated ones. It now compares them exactly, and all its tests pass.
+
+Not checked: a cut between some nodes only, and 12,000 switches. The 153 probes for a budget of 150 are still not traced.

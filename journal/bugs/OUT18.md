@@ -15,3 +15,5 @@ yet nothing is written until `store-1` is back, and outcomes come up to 12 s aft
 If A has not heard from B since, A and C see exactly what they see here. Going on would lose that write, so they must wait. Five stores would go on.
 
 **What it costs now.** Faults are [paged without the ledger](../without-the-ledger.md) in this case too. Outcomes, the feeds and `/alerts` still wait for the third store.
+
+**A second reading** found no way round that either. A store that came back empty cannot know what it had confirmed, so the wait stays.

@@ -1,6 +1,14 @@
 """What one api node takes in place of the ledger, and what it hands to real stores afterwards."""
 
+import os
+import shutil
+import subprocess
+import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 from types import SimpleNamespace
 
 import httpx
@@ -15,6 +23,7 @@ from hopsight.cluster.stand_in import Answer, Asked, LedgerOrStandIn
 from hopsight.ledger import keys, lent
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.etcd.calls import delete_under
+from hopsight_lab.linux import namespaces
 from tests.ledger.conftest import start_stores, stores
 
 __all__ = ["start_stores", "stores"]
@@ -143,3 +152,38 @@ def test_a_localizer_that_starts_before_they_are_handed_over_does_that_itself(st
     localizer._http = httpx.Client(transport=httpx.MockTransport(serve))
     assert localizer.latest_alerts()["early"] == events[-1]
     assert [each for each in stores.ledger.alerts_after(0) if each.switch == "early"] == events
+
+
+def test_a_slow_disk_keeps_eight_probers_waiting_no_longer_than_one(tmp_path, monkeypatch):
+    node, all_in = Node(tmp_path), threading.Barrier(8, timeout=5)
+    monkeypatch.setattr(os, "fdatasync", lambda _: all_in.wait())
+    batches = [(batch_id(epoch, 0), 9, "") for epoch in range(1, 9)]
+    with ThreadPoolExecutor(8) as probers:
+        assert all(probers.map(lambda batch: node.ask(stamp="stamp", last_batch=batch), batches))
+    assert len(Node(tmp_path).stand_in._log.last_batches) == 8
+
+
+def test_it_lends_though_its_disk_has_filled_since_it_started(tmp_path):
+    if obstacle := namespaces.missing([]):
+        pytest.skip(obstacle)
+    command = ["unshare", "--mount", sys.executable, "-m", "tests.api.test_standing_in", tmp_path]
+    run = subprocess.run(command, capture_output=True, text=True, cwd=Path(__file__).parents[2])
+    assert run.returncode == 0, run.stderr
+
+
+def lend_from_a_full_disk(folder: Path) -> None:
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=40m", "none", folder], check=True)
+    (node := Node(folder)).stand_in.start()
+    give_up_at = time.monotonic() + 10
+    while not shutil.disk_usage(folder).used >> 20 and time.monotonic() < give_up_at:
+        time.sleep(0.05)
+    with suppress(OSError), (folder / "filler").open("wb", 0) as filler:
+        while True:
+            filler.write(bytes(1 << 20))
+    assert all(node.ask(stamp="stamp", last_batch=(number * MAX_BATCH, 9, "")) for number in range(1, 200))
+    assert node.ask(event=(fired := event(1))) and Node(folder).stand_in.events == [fired]
+    assert [last.batch for last in Node(folder).stand_in._log.last_batches.values()] == [199 * MAX_BATCH]
+
+
+if __name__ == "__main__":
+    lend_from_a_full_disk(Path(sys.argv[1]))

@@ -10,7 +10,6 @@ import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 
-import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
@@ -78,10 +77,11 @@ class Site:
         sent = pq.read_table(file)["probe_id"].to_numpy()
         sent = sent[sent % SAMPLE == 0]
         assert len(sent) == len(set(sent.tolist())) > 0
-        self.until(lambda: np.isin(sent, self.outcomes()["probe_id"]).all(), 30)
+        ids = set(sent.tolist())  # NumPy compares signed with unsigned IDs as floats, in which neighbours are equal
+        self.until(lambda: ids.issubset(self.outcomes()["probe_id"]), 30)
         known = self.outcomes()
         assert len(known["probe_id"]) == len(set(known["probe_id"]))
-        return np.array(known["outcome"])[np.isin(known["probe_id"], sent)].tolist()
+        return [outcome for probe, outcome in zip(known["probe_id"], known["outcome"], strict=True) if probe in ids]
 
 
 def latest_in(ledger: Ledger) -> dict:
@@ -134,6 +134,21 @@ def test_faults_are_paged_in_time_and_afterwards_each_is_one_alert_and_each_prob
         assert [site.pager.pages("tor-0-1"), site.pager.pages("tor-1-2")] == [["firing", "resolved"], ["firing"]]
         outcomes = site.recorded_outcomes()
         assert outcomes.count("answered") > 0.9 * len(outcomes) and not site.client.unconfirmed_alerts()
+
+
+def test_a_prober_that_is_lost_meanwhile_leaves_its_racks_to_the_other(watching):
+    with watching() as site:
+        site.cluster.lab.start_recording()
+        site.nodes.kill(*site.stores)
+        time.sleep(8)
+        site.nodes.restart("prober-0")  # it waits for the ledger
+        for switch in (lossy := ("tor-0-0", "tor-1-2")):
+            site.inject(switch, **LOSS)
+        site.await_paged(*lossy)
+        site.nodes.start(*site.stores)
+        site.recorded_outcomes()
+        assert site.alerts() == {switch: ["firing"] for switch in lossy}
+        assert [*map(site.pager.pages, lossy)] == [["firing"]] * 2
 
 
 def test_a_pause_stops_the_probes_though_it_cannot_be_stored_and_so_does_a_lost_api_node(watching):

@@ -8,7 +8,7 @@ import math
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 import structlog
 from fastapi import Request, Response
@@ -97,20 +97,29 @@ class StandIn:
                 self._changes, self._changed_at = self._changes - 1, time.monotonic()
 
     def serve(self, _: Request, body: bytes) -> Response:
-        """For a prober or a localizer."""
-        asked = Asked.model_validate_json(body)
-        with self._lock:
-            if refusal := self._refusal(asked):
-                return Response(refusal, 409)
-            try:
-                is_kept = self._keep(asked)
-            except OSError as error:
+        """For a prober or a localizer. A page goes out even if this disk fails: the other nodes keep it too."""
+        asked, is_kept = Asked.model_validate_json(body), True
+        try:
+            with self._lock:
+                if refusal := self._refusal(asked):
+                    return Response(refusal, 409)
+                event = None if asked.event in self._log.events[-1:] else asked.event  # or it is a repeat
+                is_kept = not event or self._takes(event)
+                entry = Entry(last_batch=asked.last_batch, event=event if is_kept else None)
+                write = self._log.add(entry) if entry.last_batch or entry.event else None
+            if write:
+                write()
+        except OSError as error:
+            if asked.last_batch:
                 return Response(f"its disk cannot be written: {error.strerror or error}", 507)
+        with self._lock:
+            if asked.last_batch:
+                self._lending_since = self._lending_since if self.is_lending else time.monotonic()
+                self._lent_at = time.monotonic()
             events = [] if asked.stamp is not None else self._log.events
-            switches, last = {event.switch for event in events}, self.alerts().last
-            latest = [
-                last[name].last for name in switches.union([asked.event.switch] if asked.event else ()) if name in last
-            ]
+            switches = {event.switch for event in (*events, asked.event) if event}
+            last = self.alerts().last
+        latest = [last[name].last for name in switches if name in last]
         news = [event for event in events if event.seq > asked.seqs.get(event.switch, 0)]
         return Response(Answer(is_kept=is_kept, latest=latest, events=news).model_dump_json())
 
@@ -128,24 +137,18 @@ class StandIn:
             return "an operator has asked to restrict the probes"
         return None if read.has_room and asked.stamp == read.stamp else "the ledger would have refused it too"
 
-    def _keep(self, asked: Asked) -> bool:
-        """A page goes out even if this disk is full: the other nodes keep it too."""
-        if asked.last_batch:
-            self._log.add(Entry(last_batch=asked.last_batch))
-            self._lending_since = self._lending_since if self.is_lending else time.monotonic()
-            self._lent_at = time.monotonic()
-        if not asked.event or asked.event in self._log.events[-1:]:
-            return True
-        if is_new := len(self._log.events) < MOST_EVENTS and _follows(asked.event, self.alerts()):
-            self._taken_at[asked.event.switch] = time.monotonic()
-            with suppress(OSError):
-                self._log.add(Entry(event=asked.event))
+    def _takes(self, event: AlertEvent) -> bool:
+        if is_new := len(self._log.events) < MOST_EVENTS and _follows(event, self.alerts()):
+            self._taken_at[event.switch] = time.monotonic()
         return is_new
 
     def _run(self) -> None:
         handed, opened = 0, dict[int, int]()  # events; and for each epoch, the last batch
         while not self._stopped.wait(HAND_OVER_S):
             try:
+                if not self._log.has_room:
+                    with self._lock:
+                        self._log.take_room()
                 if self._log and self._tracker.has_ledger:
                     unconfirmed.join(self._ledger, events := self._log.events[handed:])
                     handed += len(events)
