@@ -447,13 +447,37 @@ The tests of TWIN2, TWIN3, FLEET1's drill and GAP1 were marked as expected failu
 
 Two tests of `test_no_tunnels` asked that ToRs read `healthy` where no switch ends IP-in-IP. [That was wrong](no-tunnels.md#what-was-tried-and-dropped), and on the same runs they now ask that every switch reads `partial`.
 
-## Imports of labels, and queries
+## Imports of labels, queries, and outages of the ledger
 
 | test | change | as strict? |
 | --- | --- | --- |
 | `test_repair_desk`, an import that is cut short | it also demands that no label was changed | stricter |
 | `test_largest_requests` | it has usual values for the new route's fields | yes |
 | `test_stored_plans` | it gives `Targets.of` the plan once, and not once for each probe. The assertion is the same | yes |
+| `recorded_outcomes`, in the tests without the ledger | it compared IDs as floats, so a neighbour's outcome could stand for a missing one. It now compares them exactly | stricter |
 
 A new test of `test_no_tunnels` asked that the first alert of each of six ToRs be `critical`. That passed by luck: a warning may come first, and on three trees of four one did. The same run must now page all six in time,
 and `localizer/test_rack_loss.py` holds the rule that it was written for to four cases without a simulation.
+
+## The tests that were removed since `c837807c`
+
+By someone who wrote none of them. 21 names are gone. The old file of awkward receivers was run against today's code: 67 of its cases pass, and 78 fail.
+All but three of those demand that an event overtakes a failing one of its own switch, that such a receiver is not called failing, or that 410 is an ordinary failure, which [the queues](webhook-queues.md) undo on purpose.
+The manual of `ebbdb235` promised none of that: "An event that fails holds back only its own switch's". So each scenario was put back with today's rule for that one switch, and its old limits for the rest.
+
+| removed | today |
+| --- | --- |
+| a limit of one request a second, by 429 or 503, beside a crashing event | **was not covered.** Back, with the old 75 and 90 s for another switch |
+| a receiver that crashes on one event and on any repeat, or is too busy for repeats (2) | **was not covered.** Back: it is sent no repeat, and has the rest by the old 660 s |
+| a first event, or one that had waited, that crashes the receiver (2) | the second is back, for other switches. The first is a case of `test_an_event_that_it_fails_on…` |
+| a refused firing must not reopen, however long that takes; an end must not close the next alert (3) | **was covered only up to 350 s.** Back as one test, up to 90,000 s, which demands the ledger's order |
+| a receiver that does not know `history.*` | **was not covered, and failed:** it got 49 requests in 100 s for the 11 allowed. Events that were set aside share one pace again, and the test is back with its limits, on a record of `ebbdb235` |
+| many events that are always put off | **was not covered.** Back, with the old 60 s for 20 further switches |
+| however it fails on one event, or puts it off (2) | replaced as listed above, with tighter times |
+| a page behind its own switch's hopeless events | gone with overtaking |
+| the four of `test_crashing_receiver.py` | three timed the setting aside, which is gone. That 500s set nothing aside is demanded by the tests of outages |
+| an event that was overtaken as the receiver came back; IPv6 beside IPv4; what was bound for dead ToRs | renamed. The first two have the same assertions, and the third is listed above |
+| a prober that has no path to a plane | its topology is now valid. The same refusal is demanded of one that shares a plane and lacks the other: as strict |
+
+The other three failing cases are the two tests that became looser, and **they stay looser.** News of the ledger is retried for ever, since to give it up can leave a receiver with alerts that are over.
+After a long spell of 503s only each switch's order is kept: to keep the ledger's, the oldest event would have to be tried before every other, which uses up a receiver's limit on its rate.

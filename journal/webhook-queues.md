@@ -24,4 +24,6 @@ every 2 s while it has requests in flight, and keeps it meanwhile. That also rem
 
 **Records of `ebbdb235`.** Events that it had set aside go back to their queues, followed by a repeat of any that overtook them. Those whose alert was over still go as `history.*`.
 
+A receiver that fails on those is asked once in 10 s for them all.
+
 **A wrong guess:** that rejected events need no care about turns. A switch with 300 of them kept another's page waiting, since each was new and earlier in the feed. A switch with several rejected events now goes last.

@@ -425,21 +425,90 @@ def test_after_a_410_nothing_more_is_sent_and_no_event_is_given_up(run):
     assert (asked, world.progress.position) == (["a firing", "b firing"], 1) and "410" in world.notifier.trouble
 
 
+@pytest.mark.parametrize(("limit", "by_s"), [(429, 75), (503, 90)])
+@pytest.mark.parametrize("events", [ONE_ALERT, ONE_ALERT[2:]], ids=["later", "its first"])
+def test_a_crashing_event_does_not_use_up_a_limit_of_one_request_a_second(run, events, limit, by_s):
+    def answer(world: Run, event: str) -> int:
+        if world.now < world.asked_at + 1:
+            return limit
+        world.asked_at = world.now
+        return 500 if "acknowledged" in event and world.now < 150 else 204
+
+    world = run([*events, (20, "c", "firing")], answer)
+    assert world.accepted["c firing"] < by_s and list(world.accepted)[-2:] == ["b acknowledged", "b resolved"]
+
+
+@pytest.mark.parametrize("repeats", [500, 503])
+def test_one_that_crashes_on_an_event_and_takes_no_repeat_is_sent_none_and_gets_the_rest_once_mended(run, repeats):
+    def answer(world: Run, event: str) -> int:
+        asked_again.extend({event} & world.accepted.keys())
+        return repeats if event in world.accepted else 500 if "acknowledged" in event and world.now < 640 else 204
+
+    asked_again = list[str]()
+    world = run(ONE_ALERT, answer, until=700)
+    assert (list(world.accepted), asked_again) == (names(ONE_ALERT), []) and world.accepted["b resolved"] < 660
+
+
+def test_an_event_that_waited_out_an_outage_and_then_crashes_the_receiver_holds_back_no_other_switch(run):
+    events = [*UPDATED[1:], (30, "c", "firing"), (31, "c", "resolved")]
+    world = run(events, lambda world, event: 500 if world.now < 60 or event == "b updated" else 204)
+    assert world.accepted.keys() == {"b firing", "c firing", "c resolved"} and max(world.accepted.values()) < 75
+
+
+@pytest.mark.parametrize("unwanted", ["b firing", "b resolved"])
+@pytest.mark.parametrize("back_at", [21, 60, 90_000])
+def test_an_event_that_is_refused_for_however_long_neither_reopens_nor_closes_a_later_alert(run, unwanted, back_at):
+    events = [*ONE_ALERT, (21, "b", "updated")]  # which stands for the next alert, since each name must be its own
+    world = run(events, lambda world, event: 500 if event == unwanted and world.now < back_at else 204, back_at + 15)
+    assert (list(world.accepted), world.history, world.progress.rejected) == (names(events), [], ())
+
+
+def test_many_events_that_it_always_puts_off_hold_back_no_other_switch(run):
+    states = "firing", "acknowledged", "resolved"
+    events = [(10 * step + n / 10, f"tor-{n}", state) for step, state in enumerate(states) for n in range(20)]
+    events += [(22 + n / 10, f"leaf-{n}", "firing") for n in range(20)]
+    world = run(events, lambda _, event: 401 if "acknowledged" in event else 204)
+    assert world.accepted.keys() == {name for name in names(events) if "firing" in name}
+    assert max(world.accepted.values()) < 60
+
+
+def upgraded(monkeypatch, record: dict, accepted: set[str]) -> None:
+    """The webhook's record is as ebbdb235 left it."""
+
+    def read(world: Run, *_: object) -> Progress:
+        if not world.progress.position:
+            stored = SimpleNamespace(value=json.dumps({"version": 1, "flying": {}} | record).encode(), version=0)
+            world.progress = Deliveries(SimpleNamespace(read=lambda *_: ([stored], []))).read("hook")
+            world.accepted_before = accepted
+        return world.progress
+
+    monkeypatch.setattr(Run, "read", read)
+
+
+@pytest.mark.parametrize("status", [404, 500, 503])
+def test_a_receiver_that_does_not_know_history_is_neither_held_up_nor_flooded_nor_called_failing(
+    run, monkeypatch, status
+):
+    events = [(0, f"tor-{n}", state) for n in range(8) for state in ("firing", "acknowledged", "resolved")]
+    aside, asked_at = [[3 * n + 2, f"tor-{n}", False, True, False, 0, 3 * n + 3, True] for n in range(8)], []
+    upgraded(monkeypatch, {"position": 24, "rejected": aside, "accepted": 24}, set(names(events)[2::3]))
+
+    def answer(world: Run, event: str) -> int:
+        asked_at.append(world.now)
+        return status if "acknowledged" in event else 204
+
+    world = run([*events, (2000, "tor-0", "updated")], answer, until=2200)
+    assert world.accepted["tor-0 updated"] < 2001 and len(world.progress.rejected) == 8 and not world.notifier.trouble
+    assert sum(at > 2100 for at in asked_at) <= 11
+
+
 def test_what_ebbdb235_had_set_aside_is_still_sent(run, monkeypatch):
     """One event waited with its switch's next behind it, one was overtaken, and one's alert was over."""
     states = ["a firing", "a updated", "b firing", "b updated", "c firing", "c resolved"]
     aside = [[1, "a", True, True, True, None, 0, False], [3, "b", False, True, False, 0, 4, False]]
     aside.append([5, "c", False, True, False, 0, 6, True])
-    old = {"version": 1, "position": 6, "rejected": aside, "held": [[2, "a"]], "flying": {}, "accepted": 6}
-
-    def read(world: Run, *_: object) -> Progress:
-        if not world.progress.position:
-            stored = SimpleNamespace(value=json.dumps(old).encode(), version=0)
-            world.progress = Deliveries(SimpleNamespace(read=lambda *_: ([stored], []))).read("hook")
-            world.accepted_before = {"b updated", "c resolved"}
-        return world.progress
-
-    monkeypatch.setattr(Run, "read", read)
+    old = {"position": 6, "rejected": aside, "held": [[2, "a"]], "accepted": 6}
+    upgraded(monkeypatch, old, {"b updated", "c resolved"})
     world = run([(0, *name.split()) for name in states], lambda *_: 204)
     assert (list(world.accepted), world.history) == (states[:4], ["c firing"])
     assert not (world.progress.waiting or world.progress.rejected)

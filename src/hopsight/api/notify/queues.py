@@ -56,7 +56,7 @@ class Queues:
 
     def __init__(self) -> None:
         self._failed: dict[Turn, _Backoff] = {}
-        self._retries_from = -math.inf
+        self._retries_from = self._rejected_from = -math.inf  # the second: those that were set aside share one pace
         self._unwanted: set[str] = set()  # switches with several rejected events, whose next ones go after the others'
 
     def is_new(self, turn: Turn | None) -> bool:
@@ -82,6 +82,7 @@ class Queues:
             return self._failed[first].due_at if first in self._failed else now, first
         due = {turn: self._failed[turn].due_at if turn in self._failed else -math.inf for turn in ready}
         due = {turn: at for turn, at in due.items() if not (flying and turn.kind == Kind.news)}
+        due |= {turn: max(at, self._rejected_from) for turn, at in due.items() if turn.kind == Kind.rejected}
         start = max(now, self._retries_from)
         turn = min(due, key=lambda it: (max(due[it], start), it.kind != Kind.event, due[it]), default=None)
         return (max(due[turn], start), turn) if turn else (math.inf, None)
@@ -104,4 +105,5 @@ class Queues:
         backoff.due_at = now + max(backoff.wait_s, 0 if turn.switch else 4 * (now - sent_at))  # all wait for news
         is_brief = backoff.due_at <= backoff.first_at + ALL_WAIT_S
         backoff.holds_all = is_brief and (turn.kind == Kind.news or error.status in BUSY)
+        self._rejected_from = now + RETRY_S if turn.kind == Kind.rejected else self._rejected_from
         self._retries_from = now + min(backoff.wait_s, RETRIES_APART_S)
