@@ -28,7 +28,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FULL1](FULL1.md) | At full size a few faults are paged late, and a full machine reads partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
 | [HID4](HID4.md) | An alert for one link leaves out a second fault of its switch (partly fixed) | wrong answer | `lab/sim/test_beneath_an_alert.py` |
 | [HOUR3](HOUR3.md) | Loss of 0.01% does not always get its warning in a minute (partly fixed) | late or missed | `localizer/test_slow_count.py`, `lab/sim/test_slow_count.py` |
-| [HOUR4](HOUR4.md) | An api node's memory was still growing after an hour | other | none yet |
+| [HOUR4](HOUR4.md) | An api node's memory was still growing after an hour (partly fixed) | other | `api/repair/test_wirings.py` |
 | [I20](I20.md) | The only top switch is not told from the only prober | late or missed | `lab/sim/test_sound_switches.py` |
 | [K9](K9.md) | A black hole that takes its switch's copies, and outages with no host below, get no page | late or missed | `lab/sim/test_unpaged_look_alikes.py` |
 | [K10](K10.md) | In both large audits, one reading was blind just as an api node failed | other | none yet |

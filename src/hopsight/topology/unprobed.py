@@ -20,7 +20,9 @@ class Unprobed:
 
     def __init__(self, cabling: Cabling) -> None:
         fabric = cabling.fabric
-        self._cabling, self.names = cabling, fabric.names + fabric.left_out
+        # It must not hold the cabling, which holds it: a replaced topology would stay until the next full collection.
+        self._probed, self.names = len(fabric), fabric.names + fabric.left_out
+        self._has_probed_hosts = cabling.has_hosts
         self.number = {name: number for number, name in enumerate(self.names)} if fabric.left_out else fabric.number
         self.ports = defaultdict[str, list[tuple[str, str]]](list)  # by switch: each one's interface and peer
         self.switches_of = defaultdict[str, list[int]](list)  # by host: where it has a port that is not probed
@@ -59,7 +61,7 @@ class Unprobed:
 
     @cached_property
     def has_hosts(self) -> np.ndarray:
-        has_hosts = np.append(self._cabling.has_hosts, np.zeros(len(self._cabling.fabric.left_out), bool))
+        has_hosts = np.append(self._has_probed_hosts, np.zeros(len(self.names) - self._probed, bool))
         has_hosts[[switch for switches in self.switches_of.values() for switch in switches]] = True
         return has_hosts
 
@@ -110,7 +112,7 @@ class Unprobed:
         """Those with a port that is not probed on one of the switches, or on a left-out switch that hangs from one."""
         if not self.switches_of:
             return set()
-        is_behind, probed = np.isin(np.arange(len(self.names)), [*switches]), len(self._cabling.fabric)
+        is_behind, probed = np.isin(np.arange(len(self.names)), [*switches]), self._probed
         islands = self.islands(np.logical_and(*(self.ends >= probed)))
         near, far = self.ends[:, self.first :]
         is_behind |= np.isin(islands, islands[far[is_behind[near] & (far >= probed)]])

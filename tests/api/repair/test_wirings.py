@@ -2,12 +2,15 @@
 
 import itertools
 import re
+import weakref
 from dataclasses import replace
 
 import numpy as np
 import pytest
 import yaml
 
+from hopsight.api.repair.paths import Paths
+from hopsight.api.repair.recorder import Seen
 from hopsight.api.repair.wiring import Wiring
 from hopsight.base.config import Probing, Promise
 from hopsight.localizer.naming import Naming
@@ -173,3 +176,22 @@ def test_a_prober_in_an_empty_rack_puts_no_other_pod_behind_its_leaves(labels):
             switch["interfaces"] = []
     fabric = as_labelled(build_fabric(TopologyFile.model_validate(described)), labels)
     check_servers_behind(fabric, "leaf1-1", sum(it.startswith("srv1-") for it in described["hosts"]), labels)
+
+
+def test_a_wiring_that_was_asked_about_is_freed_without_waiting_for_a_collection(scene):
+    wiring = Wiring(scene.fabric)
+    Paths(wiring, np.arange(4))
+    is_kept = weakref.ref(wiring)
+    del wiring
+    assert not is_kept()
+
+
+def test_questions_about_one_picture_share_its_parts_and_a_job_keeps_its_ways(scene, monkeypatch):
+    picture, hosts, wiring = scene.picture, np.array([0, len(scene.wiring.hosts) - 1]), scene.wiring
+    first, second = (Seen.at_present(picture, wiring, scene.alerts, [], bool, 0).parts for _ in range(2))
+    scene.alert(scene.fabric.names[0])
+    assert first is second is not Seen.at_present(picture, wiring, scene.alerts, [], bool, 0).parts
+    links = Paths(wiring, hosts).has_link
+    Paths(wiring, hosts).has_link[:] = False
+    monkeypatch.setattr("hopsight.api.repair.wiring.ways_among", None)
+    assert links.any() and (Paths(wiring, hosts).has_link == links).all()

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 
 from hopsight.api.coverage import Picture
 from hopsight.api.repair.happenings import HEALTHY_ON_LINKS, faulty_places, switches_in_place_of_links
-from hopsight.api.repair.parts import Parts
+from hopsight.api.repair.parts import Parts, shared_parts
 from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.base.records import AlertEvent
 from hopsight.base.repairs import Work
@@ -56,7 +56,7 @@ def mitigations(picture: Picture, wiring: Wiring, alerts: AlertState) -> dict[st
     if not alerts.open:
         return {}
     wiring = wiring if wiring.fabric is picture.fabric else Wiring(picture.fabric)  # just after a change of topology
-    parts, found = Parts(picture, wiring, alerts), {}
+    parts, found = shared_parts(picture, wiring, alerts), {}
     for switch in alerts.open if parts.shut else ():
         causes = [_why_unused(place, parts) for place in _broken(alerts.last[switch].claim, wiring)]
         if causes and all(causes) and _is_otherwise_sound(switch, parts):

@@ -25,6 +25,7 @@ class Delays:
         self.classes, self._read_at = classes, -math.inf
         self._reports: dict[str, tuple[int, float, DelayReport]] = {}  # each with its revision, and its least age
         self._racks: dict[int, list[str]] = {}  # their names, in each of the last topologies that were shown
+        self._numbered: tuple[object, dict[str, int]] = None, {}  # the last of those, and its racks' numbers
 
     def take(self, records: dict[str, tuple[int, bytes]], asked_at: float) -> None:
         """A record is known only to be younger than the last reading that lacked it."""
@@ -48,7 +49,10 @@ class Delays:
     def seconds(self, picture: Picture, now: float) -> np.ndarray:
         """The p50 and the p99, by rack and class; NaN where they are not known."""
         table = np.full((2, len(picture.fabric) - picture.fabric.first_tor, len(self.classes)), np.nan)
-        number = {name: rack for rack, name in enumerate(picture.fabric.names[picture.fabric.first_tor :])}
+        if (numbered := self._numbered)[0] is not picture.fabric:
+            racks = picture.fabric.names[picture.fabric.first_tor :]
+            numbered = self._numbered = picture.fabric, {name: rack for rack, name in enumerate(racks)}
+        number = numbered[1]
         for report, racks in self._fresh(picture, now):
             if report.p50_s.shape[1] == len(self.classes):
                 own = np.array([number.get(name, NONE) for name in racks[report.first_rack :][: len(report.p50_s)]])

@@ -44,6 +44,7 @@ from hopsight.plan.classes import class_names
 from hopsight.topology.fabric import Fabric
 
 NOTE_S, FOLLOW_S, DELAYS_S = 1.0, 1.0, 2.0
+SHARED_S = 1.0  # chosen: two views
 READ_AHEAD_S = 60.0  # derived: the timeline gains a stretch each minute
 SAVE_S = 15.0  # chosen: if every api node dies, so much of the timeline is unrecorded
 
@@ -66,8 +67,10 @@ class RepairKeeper:
         self._wiring, self.holds = Wiring(tracker.fabric), Holds()
         self.last_labels = Labels(self._wiring, {})  # for whoever cannot wait
         self._works: tuple[float, list[Work], list[Ended]] = -math.inf, [], []  # with when they were asked for
-        self._works_lock = threading.Lock()
+        self._works_lock, self._noted = threading.Lock(), (-math.inf, 0.0)
         self._mitigated: tuple[Picture, AlertState, dict[str, str]] | None = None
+        self._confirmed: tuple[float, Picture, AlertState, Labels] | None = None  # and when it was asked for
+        self._present: tuple[Picture, list[Work], list[Happening]] | None = None
         self._lock, self._stopped = threading.RLock(), threading.Event()
 
     def start(self) -> None:
@@ -109,6 +112,15 @@ class RepairKeeper:
                 self.label_store.read()
         return self.labels(picture.fabric)
 
+    def confirmed(self, asked_at: float) -> tuple[Picture, AlertState, Labels]:
+        """With all that was confirmed before that time, by the monotonic clock. So questions that have waited for their
+        turn share one reading of the ledger, while its picture is true."""
+        now, last = time.monotonic(), self._confirmed
+        if not (last and max(asked_at, now - SHARED_S) < last[0] and now <= last[1].expires_at):
+            picture, alerts = self._tracker.confirmed_picture()
+            last = self._confirmed = now, picture, alerts, self.fresh_labels(picture)
+        return last[1:]
+
     @property
     def works(self) -> list[Work]:
         """The maintenance, as last read."""
@@ -139,15 +151,19 @@ class RepairKeeper:
         (applied,) = self._etcd.read(get(keys.APPLIED, keys_only=True))
         return set() if applied and applied[0].mod_revision > loss.revision else lacking
 
-    def note(self) -> float:
-        """Brings the timeline up to now, and returns that time."""
-        picture, now = self._tracker.picture(), time.time()
+    def note(self, asked_at: float = math.inf) -> float:
+        """Brings the timeline up to now, and returns that time. One noting serves all who were `asked_at` a time before
+        it began, by the monotonic clock."""
+        if asked_at <= (last := self._noted)[0]:
+            return last[1]
+        began_at, picture, now = time.monotonic(), self._tracker.picture(), time.time()
         wiring, alerts = self.wiring(picture.fabric), self._tracker.alerts
 
         def others(since: float) -> list[Happening]:
             return [*self.besides_alerts(picture, since, now), *of_clock(self._node, picture.nodes, since, now)]
 
         self.recorder.note(picture, wiring, alerts, others, now)
+        self._noted = began_at, now
         return now
 
     def besides_alerts(self, picture: Picture, since: float, now: float) -> Iterator[Happening]:
@@ -155,6 +171,12 @@ class RepairKeeper:
         yield from of_queues(self.delays.queues(picture, time.monotonic()), since, now)
         seconds = self.delays.seconds(picture, time.monotonic())
         yield from self.slow_racks.happenings(picture.fabric, seconds, since, now)
+
+    def at_present(self, picture: Picture, now: float) -> list[Happening]:
+        """As `besides_alerts`. Questions share the answer for as long as their picture and the maintenance stand."""
+        if (last := self._present) is None or last[0] is not picture or last[1] != self.works:
+            last = self._present = picture, self.works, [*self.besides_alerts(picture, now, now)]
+        return last[2]
 
     def seen_in(
         self, wiring: Wiring, names: Collection[str], span: tuple[float, float], matters: Callable[[Happening], object]

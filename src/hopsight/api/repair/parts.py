@@ -14,7 +14,6 @@ from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.base.records import STORED_UNREACHABLE, Reason
 from hopsight.base.sightings import STOPPED, UNCOPIED, WENT_DOWN, WENT_UP, age_in, ages_of
 from hopsight.ledger.alerts.state import AlertState
-from hopsight.topology.addresses import keys_of
 
 SHUT = "link_shut", "unreachable", STORED_UNREACHABLE  # kinds of notice
 LATELY_S = 12.0  # derived: the census crosses a link of a large fleet twice a second, and under a budget a port in 4 s
@@ -118,10 +117,10 @@ class Parts:
 
     def _said_to_be_off(self) -> np.ndarray:
         """For each NIC. The two of a bond have one address, so its ToR counts too."""
-        fabric, notices = self.wiring.fabric, [each for each in self.picture.notices if each.kind == "hosts_off"]
-        tors = np.array([fabric.number.get(each.switch, -1) for each in notices for _ in each.ports], np.int64)
-        named = tors << 32 | keys_of(fabric, (address for each in notices for address in each.ports))
-        return np.isin(fabric.nic_switch.astype(np.int64) << 32 | fabric.nic_address, named)
+        notices, nics_with = (it for it in self.picture.notices if it.kind == "hosts_off"), self.wiring.nics_with
+        is_so = np.zeros(len(self.wiring.fabric.nic_host), bool)
+        is_so[[nic for each in notices for address in each.ports for nic in nics_with(each.switch, address)]] = True
+        return is_so
 
     def _is_still_out(self, place: Place) -> bool:
         """A notice or an alert outlasts its evidence. It counts only while probes go on, and none gets through."""
@@ -165,3 +164,15 @@ class Parts:
         """For each side link: whether loopbacks have lately crossed it both ways, and both of its ends are in sight."""
         is_so = self._codes[len(self.wiring.lower) :] & WENT_UP > 0
         return np.asarray(is_so & self.is_in_sight[self.wiring.sideways[0]].all(axis=0))
+
+
+_shared: list[Parts] = []
+
+
+def shared_parts(picture: Picture, wiring: Wiring, alerts: AlertState) -> Parts:
+    """The same object for all who ask about one picture, since at 12,000 switches its arrays take 50 ms."""
+    for parts in (known := [*_shared]):
+        if parts.picture is picture and parts.wiring is wiring and parts.alerts is alerts:
+            return parts
+    _shared[:] = [*known[-1:], parts := Parts(picture, wiring, alerts)]  # an api node has two pictures at a time
+    return parts

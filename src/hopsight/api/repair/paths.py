@@ -10,7 +10,7 @@ import numpy as np
 from hopsight.api.repair.unprobed_drains import without
 from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.ledger.repairs.happening import EVERYWHERE, Happening
-from hopsight.topology.shortest import parted_among, ways_among
+from hopsight.topology.shortest import parted_among
 from hopsight.topology.tiers import tiers_of
 
 
@@ -32,7 +32,7 @@ class Paths:
         self._further += [(host, switch) for host in others for switch in unprobed.switches_of[host]]
         self.is_crossed[[switch for _, switch in self._further if switch < len(fabric)]] = True
         self.tors = np.flatnonzero(self.is_crossed)
-        self.has_link = ways_among(wiring, self.tors).has_link if len(self.hosts) > 1 else self._to_the_top()
+        self.has_link = wiring.links_among(self.tors) if len(self.hosts) > 1 else self._to_the_top()
         self.is_crossed[wiring.lower[self.has_link]] = self.is_crossed[wiring.upper[self.has_link]] = True
         links = self._listed_links() if unprobed.has_links or unprobed.has_side_links else np.zeros(0, int)
         self.unprobed = [Place(*unprobed.ends_of(link)) for link in links[links >= unprobed.first].tolist()]

@@ -12,7 +12,7 @@ from hopsight.api.coverage import STALE_AFTER_S, Picture
 from hopsight.api.repair import happenings
 from hopsight.api.repair.absences import mitigations
 from hopsight.api.repair.clocks import AGREE_S, AlertTimes, Before
-from hopsight.api.repair.parts import Parts
+from hopsight.api.repair.parts import Parts, shared_parts
 from hopsight.api.repair.wiring import Wiring
 from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.ledger.etcd.calls import LedgerUnavailable
@@ -77,7 +77,7 @@ class Recorder:
                 unfiled = (timed(alert) for alert in alerts.worst_first() if alert.position > before.filed.cursor)
                 found[:0] = (happenings.of_alert(alert, wiring, since, with_past=True) for alert in unfiled)
             found, self._is_in_step = [*map(self._since_mitigated, found)], True
-            parts = Parts(picture, wiring, alerts)
+            parts = shared_parts(picture, wiring, alerts)
             for start in range(int(since // MINUTE) * MINUTE, int(now) + 1, MINUTE):
                 seen = Stretch(start, MINUTE, picture.fabric.fingerprint, np.zeros(0), untested=picture.untested)
                 seen.switches = _coverage_by_switch(parts, seen.slots_of(since, now))
@@ -213,7 +213,7 @@ class Seen:
         found = [*_open_alerts(picture, wiring, alerts, now, now, lambda alert: alert), *others]
         met = {each.key: each for each in found if matters(each)}
         switches = happenings.coverage_of(picture, np.uint64(1))
-        return cls(switches, None, met, dict.fromkeys(picture.untested), parts=Parts(picture, wiring, alerts))
+        return cls(switches, None, met, dict.fromkeys(picture.untested), parts=shared_parts(picture, wiring, alerts))
 
     def add(
         self,

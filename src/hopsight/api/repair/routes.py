@@ -1,12 +1,13 @@
 """The routes for labels, `between`, an alert's impact and counters, the timeline and delay."""
 
+import math
 import time
 from contextlib import suppress
 from itertools import filterfalse
 from typing import Annotated
 
 import numpy as np
-from fastapi import APIRouter, HTTPException, Path, Query, Response
+from fastapi import APIRouter, Depends, HTTPException, Path, Query, Response
 from fastapi.responses import PlainTextResponse
 
 from hopsight.api import metrics
@@ -138,9 +139,15 @@ def _none_of(unknown: list[str]) -> str:
     return f"there is no probed host or label {listed(unknown)}".rstrip() + f". {NO_IPV6}" * has_ipv6
 
 
-@router.get("/between", responses=problems(400, 404, 503), dependencies=SPANS.for_route)
+async def _arrival() -> float:
+    """Taken before the request waits for its turn."""
+    return time.monotonic()
+
+
+@router.get("/between", responses=problems(400, 404, 503), dependencies=[Depends(_arrival), *SPANS.for_route])
 def is_it_the_network(
     node: Node,
+    asked_at: Annotated[float, Depends(_arrival)],
     hosts: Annotated[
         list[str], Query(description="names, ranges such as gpu[01-64], globs, addresses, ToRs or labels")
     ],
@@ -152,17 +159,18 @@ def is_it_the_network(
     hosts that had it at the time."""
     if during and (since or until):
         raise BadQuestion("during: give that, or `since` and `until`")
-    span = _span(node, since, until) if since or until else _span_of_label(node, during) if during else None
-    picture, alerts = (node.tracker.picture(), node.tracker.alerts) if span else node.tracker.confirmed_picture()
-    known = node.repairs.fresh_labels(picture)
-    if span:
+    span = _span(node, since, until, asked_at) if since or until else _span_of_label(node, during) if during else None
+    if not span:
+        picture, alerts, known = node.repairs.confirmed(asked_at)
+    else:
+        known = node.repairs.fresh_labels(node.tracker.picture())
         histories = node.repairs.label_store.histories(past_labels.labels_named(known, hosts))
         known = past_labels.as_during(known, histories, span)
     if not len((chosen := known.select(hosts)).hosts):
         raise NotFound(_none_of(chosen.unknown))
     if not span:
         now = time.time()
-        return between.at_present(known, chosen, picture, alerts, node.repairs.besides_alerts(picture, now, now), now)
+        return between.at_present(known, chosen, picture, alerts, node.repairs.at_present(picture, now), now)
     paths = Paths(known.wiring, chosen.hosts, chosen.uppers, chosen.unprobed)
     seen = node.repairs.seen_in(known.wiring, paths.switches | paths.hosts, span, paths.meets)
     return between.answer(known, chosen, paths, seen, span, is_stale=False)
@@ -176,8 +184,8 @@ def _span_of_label(node: ApiNode, name: str) -> tuple[float, float]:
     return life[0], end
 
 
-def _span(node: ApiNode, since: str, until: str) -> tuple[float, float]:
-    now = node.repairs.note()
+def _span(node: ApiNode, since: str, until: str, asked_at: float = math.inf) -> tuple[float, float]:
+    now = node.repairs.note(asked_at)
     try:
         start, end = (moment_of(text, now) if text else now for text in (since, until))
     except ValueError as error:

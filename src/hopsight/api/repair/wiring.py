@@ -12,15 +12,17 @@ from hopsight.api.repair.host_names import HostNames
 from hopsight.api.repair.patterns import NAME_STEPS, PORT_STEPS, Matcher, split_term
 from hopsight.base.caches import cached_method
 from hopsight.base.sightings import LinkRows, Rows
-from hopsight.topology.addresses import address_text
+from hopsight.topology.addresses import address_text, keys_of
 from hopsight.topology.cabling import Cabling, spread
 from hopsight.topology.domains import domains_of
 from hopsight.topology.fabric import TO_NIC, TO_OWN_LEVEL, TO_SWITCH, Fabric
 from hopsight.topology.names import interface_of, interface_of_nic, number_hosts
+from hopsight.topology.shortest import ways_among
 from hopsight.topology.tiers import Tiers, tiers_over_servers
 from hopsight.topology.unprobed import Unprobed
 
 PLACES_CACHED = 1 << 15  # chosen: more than are ever out at once
+WAYS_CACHED = 256  # chosen: jobs that are polled; each takes up to 100 kB at 12,000 switches
 
 
 class NotFound(Exception):
@@ -49,6 +51,8 @@ class Wiring(Cabling):
     def __init__(self, fabric: Fabric) -> None:
         super().__init__(fabric)
         self.positions = cached_method(self._positions, PLACES_CACHED)
+        self.nics_with = cached_method(self._nics_with, PLACES_CACHED)
+        self._packed_ways = cached_method(self._pack_ways, WAYS_CACHED)
 
     @cached_property
     def _numbered_hosts(self) -> tuple[dict[str, int], np.ndarray]:
@@ -110,6 +114,18 @@ class Wiring(Cabling):
         if (link := self.link(place.switch, place.peer)) is not None:
             return [switches + link]
         return [switches + len(self.lower) + nic for nic in self.nics_at(place)]
+
+    def _nics_with(self, tor: str, address: str) -> list[int]:
+        nics, (key,) = self.nics_under(self.fabric.number.get(tor, -1)), keys_of(self.fabric, [address])
+        return [nic for nic in nics if self.fabric.nic_address[nic] == key]
+
+    def links_among(self, switches: np.ndarray) -> np.ndarray:
+        """For each link: whether a shortest way between two of those takes it. The last answers are kept."""
+        packed = self._packed_ways(switches.astype(np.int32).tobytes())
+        return np.unpackbits(packed, count=len(self.lower)).astype(bool)
+
+    def _pack_ways(self, switches: bytes) -> np.ndarray:
+        return np.packbits(ways_among(self, np.frombuffer(switches, np.int32)).has_link)
 
     def has(self, place: Place) -> bool:
         """That switch; or its link to any switch, host or prober of that name."""

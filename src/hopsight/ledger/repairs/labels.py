@@ -181,13 +181,13 @@ class LabelStore:
 
     def histories(self, names: Sequence[str]) -> dict[str, LabelHistory]:
         histories = {}
-        pending = _Pending.of(*self._etcd.read(get(keys.LABEL_IMPORT))) if names else None
         for start in range(0, len(names), READ_AT_ONCE):
             some = names[start : start + READ_AT_ONCE]
-            if pending:
+            asked = [it for name in some for it in (get(keys.named(keys.LABEL, name)), get_under(_changes_of(name)))]
+            stored_import, *read = self._etcd.read(get(keys.LABEL_IMPORT), *asked)
+            if pending := _Pending.of(stored_import):
                 self._settle(pending, some)
-            asked = [(get(keys.named(keys.LABEL, name)), get_under(_changes_of(name))) for name in some]
-            read = self._etcd.read(*(request for pair in asked for request in pair))
+                read = self._etcd.read(*asked)
             for name, stored, changes in zip(some, read[::2], read[1::2], strict=True):
                 decoded = [codec.decode_model(LabelChange, change.value) for change in changes]
                 histories[name] = LabelHistory(_with_hosts(stored), decoded)
