@@ -34,7 +34,7 @@ The two bounds of follow-up come from the runs above, and the third step was not
 Corruption of 0.1% that keeps the checksum would be missed for 7 s once in eight times, by arithmetic. So all are compared while there is time, and nothing that is marked, ordered or sent for a verification is ever skimmed.
 In the full-size runs below the probers skimmed nearly all the time.
 
-**AF_XDP does not pass on the NIC's word.** Its hints are the time, the hash and the VLAN. So a prober on AF_XDP reads every payload, and pays about 30 ns a probe more than on the lab's rings. Packet sockets do pass it on.
+**AF_XDP does not pass on the NIC's word.** Its hints are the time, the hash and the VLAN. So a prober on AF_XDP reads every payload, and pays 20 to 30 ns a probe more than on the lab's rings. Packet sockets do pass it on.
 
 ## Each change by itself
 
@@ -86,7 +86,7 @@ By the acceptance checks, on 32 cores, one run each with other seeds. All paged 
 | the lab, without its copies | 48 | 160 | 1.0, with them |
 
 - **The profile is flat.** By line, streaming to the ring is a fifth of the writer, and no other line is over 7%. In the lab no line had over 4%. No Python function has over 0.02 of a core, beside its kernels.
-- **The floors assume 3 ns for a cache line, and this Xeon takes [4 to write one and 8 to read one](packet-costs.md#the-floor).** A probe's 3.9 lines of frame, descriptors and row, and its reply's 2.4, are then about 35 ns.
+- **The floors assume 3 ns for a cache line, and this Xeon takes [4 to write one and 8 to read one](packet-costs.md#the-floor).** A probe's 2.9 lines of frame, descriptors and row, and its reply's 2.3, are then about 30 ns.
 - **A quarter of the probes are loopbacks, and take half the time:** 340 ns in the prober and 350 to 410 in the lab, where a routed probe takes 85 and 200.
 - **With Python and messages at no cost, eight probers would still take over 5 cores.** A system of 12 needs fewer probes, or fewer and wider probers: see the study's steps 3 and 8.
 
