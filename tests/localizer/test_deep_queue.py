@@ -55,9 +55,9 @@ def test_a_black_hole_of_routed_runs_must_be_told_from_one_as_an_outage_must(ben
 
 def test_so_does_each_run_of_loopbacks_at_a_switch_that_makes_no_egress_copies(new_bench):
     bench = new_bench(mirror_egress=False)
-    for _ in bench.rounds(2):
+    for _ in bench.rounds(1):
         bench.drop(TOR, 1)
-        bench.send(bench.loopbacks(TOR)[:1], 20, run=2)
+        bench.send(bench.loopbacks(TOR)[:1], 100, run=2)
         bench.drops.clear()
         for large in (False, True):
             bench.send(bench.loopbacks(TOR), 1500, run=2, large=large)
