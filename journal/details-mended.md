@@ -35,7 +35,7 @@ The alerts of twelve runs at full size gave the rest, for no cost at all.
 
 | module | outcome |
 | --- | --- |
-| `inference/beside` | deleted. Two of its three answers were never read, and the third is `Findings.may_be_wider`. Pooling the other links failed a test at a factor of 2 and of 2.5, since two equal links had lost 70 and 21; so each must have lost, as before |
+| `inference/beside` | deleted. Two of its three answers were never read, and the third is `Findings.may_be_wider`. Pooling the other links failed a test at a factor of 2 and of 2.5, since two equal links had lost 70 and 21; so each must have lost, as before. The table also held what a ToR's full queues dropped on its other uplink, which kept a bad link unpaged; congestion now counts as no wider fault |
 | `inference/own_links`, `inference/several_links` | kept, and not tried. They decide whether a fault can be proved against its links' far ends, which is before there is a page. The table has no rivals |
 | `search/retest` | kept, and not tried. It counts probes for 30 s after a fault, for every open alert. A table spans 10 s, and its readings already take a fifth of a large cell's CPU |
 

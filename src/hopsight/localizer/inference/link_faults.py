@@ -9,6 +9,7 @@ from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_SIDE, SIDE, side_at
 from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.inference.neighbours import odds_of_hidden_links
+from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import LEAST_EVENTS, RIVAL_ODDS, SHUT_S, SURE, WIDE_MARGIN
@@ -100,8 +101,9 @@ def may_be_on_more_links(evidence: Evidence, weighing: Weighing, now: float) -> 
     if fault["slot"] >= BY_CHIP and evidence.links.is_unsettled(node):
         return True
     before = evidence.known.faults[node]
-    if before["rate"] and before["port"] == NONE != fault["port"] and Findings(evidence, fault, now).may_be_wider:
-        return True  # the wider fault goes on
+    was_wide = before["rate"] and before["port"] == NONE and not before["pattern"] == QUEUE != fault["pattern"]
+    if was_wide and fault["port"] != NONE and Findings(evidence, fault, now).may_be_wider:
+        return True  # the wider fault goes on. What full queues drop beside a bad link is no such fault
     if any(_met_known_link(graph, link, weighing) for link in (before, *evidence.known.others[node])):
         return True
     return _may_be_either_end(graph, weighing) and evidence.links.is_unsettled(int(graph.peer[fault["port"]]))
