@@ -34,6 +34,9 @@ The two bounds of follow-up come from the runs above, and the third step was not
 Corruption of 0.1% that keeps the checksum would be missed for 7 s once in eight times, by arithmetic. So all are compared while there is time, and nothing that is marked, ordered or sent for a verification is ever skimmed.
 In the full-size runs below the probers skimmed nearly all the time.
 
+In an eighth of the drill, four ToRs corrupted 0.1% of what they sent upwards, two of them keeping the checksum. With skimming forced on, those two were paged in 2.3 and 3.2 s, and the others in 2.6 and 2.7.
+With it forced off, the times were 2.2 and 1.9 s, and 2.8 and 2.8. That is one run each, and too few faults to show the tail. The two runs shared eight cores, and both failed the check of coverage with 14% `partial`.
+
 **AF_XDP does not pass on the NIC's word.** Its hints are the time, the hash and the VLAN. So a prober on AF_XDP reads every payload, and pays 20 to 30 ns a probe more than on the lab's rings. Packet sockets do pass it on.
 
 ## Each change by itself
