@@ -481,3 +481,5 @@ The manual of `ebbdb235` promised none of that: "An event that fails holds back 
 
 The other three failing cases are the two tests that became looser, and **they stay looser.** News of the ledger is retried for ever, since to give it up can leave a receiver with alerts that are over.
 After a long spell of 503s only each switch's order is kept: to keep the ledger's, the oldest event would have to be tried before every other, which uses up a receiver's limit on its rate.
+
+One case of `test_links_beside` called `beside.may_be_wider`, which is gone. It now reads `Findings.may_be_wider`, with the same scenario and verdicts.
