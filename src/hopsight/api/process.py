@@ -11,6 +11,7 @@ import uvicorn
 
 from hopsight.api.cluster_routes import ClusterRoutes
 from hopsight.api.fabrics import Fabrics
+from hopsight.api.gnmi.watch import SwitchWatch
 from hopsight.api.notify import relay
 from hopsight.api.notify.notifiers import notifiers_for
 from hopsight.api.notify.relay import Relay
@@ -78,7 +79,8 @@ def run(config: Config, name: str) -> None:
         ledger = stack.enter_context(closing(Ledger(config, node=name)))
         history = stack.enter_context(closing(History(config, ledger)))
         tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology), expiries)
-        repairs, stand_in = RepairKeeper(config, ledger, tracker, name), StandIn(config, name, ledger, tracker)
+        gnmi = SwitchWatch(config.gnmi, tracker.fabric) if config.gnmi else None
+        repairs, stand_in = RepairKeeper(config, ledger, tracker, name, gnmi), StandIn(config, name, ledger, tracker)
         notifiers, warners = notifiers_for(config, name, ledger, history, tracker, repairs, stand_in)
         in_loop = AlertFeed(history), OutcomeFeed(history)
         archiving = archiver.start(config, ledger, name)

@@ -128,6 +128,7 @@ class ApiNode:
             self.tracker.loss and self.tracker.loss.text,
             self.archiver.trouble,
             self.archiver.loss,
+            self.repairs.gnmi and self.repairs.gnmi.trouble,
             *(notifier.trouble or notifier.detour for notifier in self.notifiers),
         ]
         troubles = [trouble for trouble in reported if trouble]

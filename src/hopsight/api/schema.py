@@ -134,7 +134,7 @@ class Status(BaseModel):
     blind: bool
     paused: Paused = None
     waiting_for: list[str] = Field(description="why it is not ready")
-    troubles: list[str] = Field(description="what is wrong with the ledger, the archive or a receiver of alerts")
+    troubles: list[str] = Field(description="what is wrong with the ledger, the archive, gNMI or a receiver of alerts")
     coverage: dict[State, int]
     nodes: dict[str, dict[str, float]] = Field(description="each live node's counters from `started_at` to `clock_at`")
 

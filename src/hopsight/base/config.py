@@ -11,6 +11,7 @@ from urllib.parse import parse_qs, urlsplit
 
 from pydantic import AfterValidator, Field, HttpUrl, field_validator, model_validator
 
+from hopsight.base.gnmi_settings import Gnmi
 from hopsight.base.inputs import BadInput, Strict, read_model
 
 LOOPBACK = "127.0.0.1"
@@ -368,6 +369,10 @@ class Config(Strict):
     security: Security = Security()
     notify: Notify = Notify()
     repair: Repair = Repair()
+    # Gains one cause where a page lists two, no page for a switch that is off, and repairs on bundles and bonds, for
+    # 0.7 of a core beside each api node at 12,000 switches. Off because only the site knows where its switches or
+    # its gnmic are. Set it wherever they speak OpenConfig. journal/gnmi.md
+    gnmi: Gnmi | None = None
     # Gains the console's controls for injecting faults; there is no figure to measure. Off because a real network has
     # no lab. `hopsight demo` and `up` set it, and nobody else needs to. No journal entry weighs it; the console's is
     # journal/console.md
@@ -412,6 +417,14 @@ class Config(Strict):
             needed = {"apis": "https", "stores": "tls", "etcd": "tls"}.get(section)  # transports always use CURVE
             if needed and not (getattr(self.security, needed) or self.security.trusted_network):
                 raise ValueError(f"security.{needed}: is needed, since {field} is not on loopback (or trusted_network)")
+        return self
+
+    @model_validator(mode="after")
+    def _no_open_gnmi_off_loopback(self) -> Self:
+        is_open = self.gnmi and self.gnmi.insecure and not self.security.trusted_network
+        for address in self.gnmi.addresses if self.gnmi and is_open else ():
+            if not is_loopback_host(address.rpartition(":")[0].strip("[]")):
+                raise ValueError(f"gnmi.insecure: needs security.trusted_network, since {address} is not on loopback")
         return self
 
     @model_validator(mode="after")
@@ -492,6 +505,8 @@ def load_config(path: Path) -> Config:
     config.follow_link()
     config.notify.anchor(folder)
     config.repair.anchor(folder)
+    if config.gnmi:
+        config.gnmi.anchor(folder)
     config.lab = config.lab and folder / config.lab
     config.rings = config.rings and folder / config.rings
     return config

@@ -93,15 +93,17 @@ def show_surroundings(client: Client, switch: str) -> None:
         show_impact((repairs := RepairClient(client)).impact(switch, NAMES_SHOWN))
         counters = repairs.port_counters(switch)
         show_section(
-            "By your Prometheus", [*filter(None, [counters.trouble]), *counters.readings, *map(_port, counters.ports)]
+            f"By {counters.source}",
+            [*filter(None, [counters.trouble]), *counters.readings, *map(_port, counters.ports)],
         )
 
 
 def _port(port: PortState) -> str:
     discards, errors = ("?" if rate is None else f"{rate:,.1f}" for rate in (port.discards, port.fcs_errors))
-    return (
-        f"{port.switch} {port.interface}: link {port.link or '?'}; {discards} discards and {errors} FCS errors a second"
+    rates = f"{discards} discards and {errors} FCS errors a second" + f"; {port.pauses or 0:,.1f} pauses" * bool(
+        port.pauses
     )
+    return f"{port.switch} {port.interface}: link {port.link or '?'}; {rates}"
 
 
 def show_drain(report: DrainReport) -> None:

@@ -133,6 +133,38 @@ def export(
 
 
 @app.command()
+def gnmi(
+    port: Annotated[int, typer.Option(min=1, max=65535, help="On loopback.")] = 57400,
+    trouble: Annotated[
+        list[str] | None,
+        typer.Option(help="KIND[:SWITCHES[:SECONDS]]; the kinds are lag, stop, clock, frozen, all_down and errors."),
+    ] = None,
+    folder: Folder = LOCAL_LAB,
+) -> None:
+    """Serve the switches' own state over gNMI as gnmic would, while the lab runs."""
+    from hopsight.base.config import load_config
+    from hopsight.base.inputs import validate
+    from hopsight.topology.load import load_fabric
+    from hopsight_lab.gnmi.server import STEP_S, GnmiServer
+    from hopsight_lab.gnmi.troubles import Trouble
+
+    given = (dict(zip(Trouble.model_fields, text.split(":", 2), strict=False)) for text in trouble or ())
+    troubles = [validate(fields, Trouble, "--trouble") for fields in given]
+    with _lab(folder) as lab, blaming("--port"):
+        events = [*lab.active().values()]
+        server = GnmiServer(load_fabric(load_config(folder / LOCAL_CONFIG.name).topology), lambda: events, port)
+        server.troubles = troubles
+        with server:
+            print(
+                f"serving at {server.addresses['*']}, without TLS",
+                flush=True,
+            )
+            while True:
+                events = [*lab.active().values()]
+                time.sleep(STEP_S)
+
+
+@app.command()
 def linux(
     out: Annotated[Path, typer.Option(help="A new folder for the configuration, the logs and result.json.")],
     ipv6: Annotated[bool, typer.Option("--ipv6", help="Give it only IPv6, and have FRR route it.")] = False,

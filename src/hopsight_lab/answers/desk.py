@@ -12,6 +12,7 @@ from hopsight.api.repair import between, drains, happenings, verify_doubts
 from hopsight.api.repair.absences import absences, mitigations
 from hopsight.api.repair.drain_schema import DrainReport
 from hopsight.api.repair.labels import Labels
+from hopsight.api.repair.members import UNKNOWN, Members
 from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.recorder import Recorder, Seen
 from hopsight.api.repair.schema import BetweenReport
@@ -19,7 +20,7 @@ from hopsight.api.repair.verify_plan import plan
 from hopsight.api.repair.verify_results import LAST_COUNTS_S
 from hopsight.api.repair.verify_schema import VerifyReport, VerifyRequest
 from hopsight.api.repair.verify_verdict import judge
-from hopsight.api.repair.wiring import NotFound, Wiring
+from hopsight.api.repair.wiring import NotFound, Place, Wiring
 from hopsight.base.repairs import Verification, Work
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.repairs.stretch import SWITCH
@@ -58,9 +59,8 @@ class Desk(Simulation):
     def drain(self, parts: list[str], asked_at: float) -> DrainReport | None:
         """None while it waits for evidence."""
         known, places = Parts(self._picture, self._wiring, self._alerts), self._wiring.named(parts)
-        check = partial(
-            drains.check_drain, self._labels, known, absences(known, self.works), places, 0.5, works=self.works
-        )
+        given = self._labels, known, absences(known, self.works), places, 0.5
+        check = partial(drains.check_drain, *given, members=self._members(places), works=self.works)
         return drains.settled(check, ZERO + asked_at, self._now)
 
     def reserve(self, links: list[str]) -> None:
@@ -94,7 +94,7 @@ class Desk(Simulation):
             seen.add(stretches, np.zeros(0, int), due.at, now, verify_doubts.matters)
             doubts = verify_doubts.doubts_about(due, wiring, seen, self._picture, self._alerts, now)
             tables = [table for (name, _), table in self._counts.items() if name == due.id]
-            results.append(judge(due, tables, [*self.site.probing.classes], doubts))
+            results.append(self._judged(due, tables, doubts))
             self._running.remove(due)
         return results
 
@@ -104,6 +104,13 @@ class Desk(Simulation):
             sender, counts = args
             self._counts |= {(name, sender): table for name, table in counts.items()}
         then([*self._running])
+
+    def _members(self, drained: list[Place]) -> Members:
+        """A subclass may have the switches' own state."""
+        return UNKNOWN
+
+    def _judged(self, due: Verification, tables: list[np.ndarray], doubts: verify_doubts.Doubts) -> VerifyReport:
+        return judge(due, tables, [*self.site.probing.classes], doubts)
 
     def _besides_alerts(self, since: float) -> Any:
         return happenings.of_picture(self._picture, self.works, since, self._now)

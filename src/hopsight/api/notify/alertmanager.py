@@ -26,6 +26,7 @@ import time
 from contextlib import suppress
 from urllib.parse import quote, urlencode
 
+from hopsight.api.gnmi.watch import SwitchWatch
 from hopsight.api.notify.all_clears import AllClears, Lapse, ending_at, is_said_to_be_over, peers_after, without_ends
 from hopsight.api.notify.notifier import FIRST_RETRY_S, REQUEST_S, Caller, Notifier, Undelivered, bearer, clock_of
 from hopsight.api.notify.owed import LOOK_S, Owed
@@ -95,13 +96,14 @@ class AlertmanagerNotifier(Notifier):
         caller: Caller | None = None,
         stand_in: StandIn | None = None,
         lapse: Lapse | None = None,
+        gnmi: SwitchWatch | None = None,
     ) -> None:
         super().__init__(name, peer, caller)
         (self._url, self._headers), self._settings = endpoint_of(peer), settings
         self._history, self._tracker, self._routing = history, tracker, Routing(settings, repairs)
         self._repairs, self._owed, self._mitigated = repairs, owed, dict[str, str]()
         self._all_clears, self._peer_timeout_s = AllClears(), peer.peer_timeout_s
-        self._stand_in, self._lapse = stand_in, lapse or Lapse()
+        self._stand_in, self._lapse, self._gnmi = stand_in, lapse or Lapse(), gnmi
         self._lapse_moves_at = math.inf
         self._knows_turn = False  # the peer has been asked for its turn in its cluster
         self._saw_at = time.monotonic()  # when this node was last not blind
@@ -177,6 +179,7 @@ class AlertmanagerNotifier(Notifier):
         self._cleared |= {switch: alerts.last[switch].last.seq for switch in uncleared}
         self._were_open = are_open
         is_holding = self._repairs and self._repairs.holds.outlast_maintenance(asked_at)
+        is_holding = is_holding or bool(self._gnmi and self._gnmi.power.is_holding(asked_at))
         is_blind = self._tracker.picture().blindness or self._tracker.unsteadiness
         is_pressing = self._left or doubted or is_holding or is_blind
         next_at = asked_at + (BLIND_REPEAT_S if is_pressing else REPEAT_S)
@@ -389,9 +392,10 @@ class AlertmanagerNotifier(Notifier):
         ]
 
     def _fault(self, alert: Alert, labels: dict[str, str], peer_now: float) -> Posted:
+        narrowed, readings = self._gnmi.for_page(alert) if self._gnmi else (None, [])
         posted = {
             "labels": labels,
-            "annotations": annotations_of(alert, self._mitigated.get(alert.fired.switch)),
+            "annotations": annotations_of(alert, self._mitigated.get(alert.fired.switch), narrowed, readings),
             "startsAt": timestamp(min(alert.raised.at, peer_now)),
             "endsAt": timestamp(peer_now + FIRING_LIFE_S),
         }

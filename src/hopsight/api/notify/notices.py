@@ -9,13 +9,15 @@ from contextlib import suppress
 from urllib.parse import quote, urlencode
 
 from hopsight.api.coverage import STALE_AFTER_S, Picture
+from hopsight.api.gnmi.views import SOURCE
+from hopsight.api.gnmi.watch import SwitchWatch
 from hopsight.api.notify.alertmanager import FIRING_LIFE_S, OVER_LONG_AGO, endpoint_of
 from hopsight.api.notify.notice_ends import Sight, Subject
 from hopsight.api.notify.notifier import Caller, Notifier, clock_of
 from hopsight.api.notify.posted import NOTICE, LabelSet, Posted, as_resolved, labels_for, timestamp
 from hopsight.api.notify.routing import ROUTING, routing_of
 from hopsight.api.repair.keeper import RepairKeeper
-from hopsight.api.repair.parts import Parts
+from hopsight.api.repair.parts import SHUT, Parts
 from hopsight.api.repair.wiring import Place
 from hopsight.api.tracker import Tracker
 from hopsight.api.web.host import OF_HOSTS, PORT_TROUBLE
@@ -44,10 +46,11 @@ class NoticeNotifier(Notifier):
         tracker: Tracker,
         repairs: RepairKeeper,
         caller: Caller | None = None,
+        gnmi: SwitchWatch | None = None,
     ) -> None:
         super().__init__(name, peer, caller)
         (self._url, self._headers), self._settings = endpoint_of(peer), settings
-        self._tracker, self._repairs = tracker, repairs
+        self._tracker, self._repairs, self._gnmi = tracker, repairs, gnmi
         self._told: set[Subject] = set()
         self._gone_s: dict[Subject, float] = {}  # for each warning: how long it has been in sight without its notice
         self._places: dict[Subject, list[Place]] = {}  # that its notice last named
@@ -59,7 +62,7 @@ class NoticeNotifier(Notifier):
     def _step(self) -> None:
         """While hopsight is blind, nothing is known to have ended."""
         self._pause(max(LOOK_S, self._told_at + LEAST_GAP_S + GAP_FOR_EACH_S * len(self._told) - time.monotonic()))
-        wanted = dict(self._wanted(picture := self._tracker.picture()))
+        wanted = self._with_state(picture := self._tracker.picture())
         if not picture.blind and time.monotonic() > self._recalled_at + RECALL_S:
             self._recall()
         ended = self._ended(picture, wanted)
@@ -68,7 +71,9 @@ class NoticeNotifier(Notifier):
             return
         query = urlencode({"filter": ["source=hopsight", f"alertname={NOTICE}"]}, doseq=True)
         headers, body = self._get(f"{self._url}?{query}", self._headers)
-        wanted = dict(self._wanted(picture := self._tracker.picture()))  # anew, since that may have taken seconds
+        wanted = self._with_state(
+            picture := self._tracker.picture(), asks=True
+        )  # anew, since that may have taken seconds
         ended, peer_now = self._ended(picture, wanted), clock_of(headers)
         held = [(subject, alert) for alert in json.loads(body) if (subject := self._subject_of(alert["labels"]))]
         lacking = self._new({each: wanted[each][1] for each in wanted.keys() - dict(held).keys()}, peer_now)
@@ -113,6 +118,21 @@ class NoticeNotifier(Notifier):
 
         self._gone_s = {each: gone_s + seconds if is_gone(each) else 0 for each, gone_s in self._gone_s.items()}
         return {subject for subject, gone_s in self._gone_s.items() if gone_s > ENDED_S}
+
+    def _with_state(self, picture: Picture, asks: bool = False) -> dict[Subject, tuple[str, list[Place]]]:
+        """Also a warning for each page that is held back since its switch is off. If it `asks`, the switches say
+        whether each link that is out of use was shut."""
+        wanted = dict(self._wanted(picture))
+        if not (gnmi := self._gnmi):
+            return wanted
+        out = {subject: places[0] for subject, (_, places) in wanted.items() if subject.kind in SHUT and asks}
+        whys = gnmi.why_out(out.values(), self._repairs.wiring(picture.fabric))
+        wanted |= {it: (f"{wanted[it][0]}. {whys[at]}", [at]) for it, at in out.items() if at in whys}
+        if {"*", "unreachable"}.isdisjoint(self._settings.muted_notices):
+            for switch, why in gnmi.switched_off(self._tracker.alerts, picture).items():
+                text = f"{switch}: its alert pages nobody, since by {SOURCE} {why}"
+                wanted[Subject("unreachable", switch)] = text, [Place(switch)]
+        return wanted
 
     def _wanted(self, picture: Picture) -> Iterator[tuple[Subject, tuple[str, list[Place]]]]:
         """A bad cable is a ticket of its own, so such a notice gives a warning for each of its hosts. A large fleet

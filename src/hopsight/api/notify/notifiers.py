@@ -29,11 +29,11 @@ def notifiers_for(
     """Those for alerts and those for notices, not yet started. Raises BadInput if a secret or a certificate cannot be
     read."""
     settings, for_alerts, for_notices = config.notify, list[Notifier](), list[Notifier]()
-    shared = stand_in, Lapse()
+    shared = stand_in, Lapse(), repairs.gnmi
     for name, peer in settings.alertmanagers.items():
         owed, caller = Owed(ledger, history.alert_reader, repairs.is_held_back), RelayedCaller(config, node, name)
         for_alerts.append(AlertmanagerNotifier(name, peer, settings, history, tracker, repairs, owed, caller, *shared))
-        for_notices.append(NoticeNotifier(name, peer, settings, tracker, repairs, caller))
+        for_notices.append(NoticeNotifier(name, peer, settings, tracker, repairs, caller, repairs.gnmi))
     for name, hook in settings.webhooks.items():
         deliveries = Deliveries(ledger.etcd)
         for_alerts.append(WebhookNotifier(name, hook, history, deliveries, tracker.lost_alerts, flights=Flights()))

@@ -5,7 +5,7 @@ To Alertmanager an alert is its labels, and it tells the pager only of labels th
 that the ledger has used again. Whatever the peer has missed, it then cannot take one page for another.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from hopsight.api.notify.posted import FAULT, LabelSet, Posted, key_of, labels_for, named
 from hopsight.api.wording import describe_congestion, describe_event, describe_fault, describe_growth
@@ -75,18 +75,22 @@ def raising(labels: LabelSet, alerts: AlertState) -> AlertEvent | None:
     return None
 
 
-def annotations_of(alert: Alert, mitigated: str | None) -> dict[str, str]:
-    claim, acknowledgement = alert.claim, alert.acknowledgement
+def annotations_of(
+    alert: Alert, mitigated: str | None, narrowed: AlertEvent | None = None, readings: Sequence[str] = ()
+) -> dict[str, str]:
+    """The last two are by the switches' own state: its claim with fewer causes, and what their ports show."""
+    claim, acknowledgement = narrowed or alert.claim, alert.acknowledgement
     values = {
         "summary": describe_fault(claim),
         **claim.model_dump(
             include={"kind", "direction", "chip", "peer", "interface", "servers_affected", "traffic_class"}
         ),
         "causes": claim.either and " ".join(dict.fromkeys(cause.kind for cause in claim.either.causes)),
-        "suspects": " ".join(claim.suspects) if claim.is_of_group else None,
+        "suspects": " ".join(alert.claim.suspects) if claim.is_of_group else None,
         "grew": describe_growth(alert.raised),
         "congestion": describe_congestion(claim),
         "mitigated": mitigated,
+        "switches_say": "; ".join(readings),
         "seq": alert.last.seq,
         "probes": " ".join(evidence.probe_id for evidence in alert.evidenced.evidence[:PROBES_LISTED]),
         "acknowledged": describe_event(acknowledgement) if acknowledgement else None,

@@ -18,7 +18,7 @@ from hopsight.api.repair.absences import absences
 from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, StartedMaintenance, WorksReport, WorksRequest
 from hopsight.api.repair.drains import at_last, check_drain, settled
 from hopsight.api.repair.ending import left_of_hosts, named_to_end
-from hopsight.api.repair.members import UNKNOWN, Members, members_near
+from hopsight.api.repair.members import UNKNOWN, Members
 from hopsight.api.repair.parts import Parts
 from hopsight.api.repair.patterns import BadQuestion
 from hopsight.api.repair.wiring import NotFound, Place, by_its_host
@@ -55,16 +55,16 @@ async def _await_evidence(
 ) -> tuple[DrainReport, Members]:
     """It holds no turn while it waits for probes."""
     members: Members = UNKNOWN
-    if source := node.repairs.prometheus:
+    if members_near := node.repairs.members_near:
         async with QUESTIONS.turn(request):
-            near = source, node.repairs.wiring(node.fabric), await run_sync(_named, node, parts)
+            near = node.repairs.wiring(node.fabric), await run_sync(_named, node, parts)
 
     def look() -> DrainReport | None:
         places, works = _named(node, parts), read_works(node.ledger.etcd, time.time()).in_force.values()
         return settled(partial(_check, node, places, works, members=members), asked_at, time.monotonic())
 
     while True:
-        if source:  # each time, since only a scrape after the question counts
+        if members_near:  # each time, since only a scrape after the question counts
             with move_on_after(min(MEMBERS_S, asked_at + EVIDENCE_S - time.monotonic())):
                 async with OUTSIDE.turn(request):
                     members = await run_sync(members_near, *near, abandon_on_cancel=True)
@@ -122,8 +122,8 @@ async def start_works(node: Node, asked: WorksRequest, caller: Caller, as_of: As
 
 
 def _may_prove_safe(node: ApiNode, report: DrainReport) -> bool:
-    """For a report that was made without waiting for probes or for Prometheus."""
-    return report.verdict == "safe" or (report.verdict == "unknown" and node.repairs.prometheus is not None)
+    """For a report that was made without waiting for probes or for link states."""
+    return report.verdict == "safe" or (report.verdict == "unknown" and node.repairs.members_near is not None)
 
 
 async def _confirmed(node: ApiNode, report: DrainReport, request: Request, asked_at: float) -> DrainReport:

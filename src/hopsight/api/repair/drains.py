@@ -11,7 +11,7 @@ import numpy as np
 
 from hopsight.api.repair.drain_schema import EVIDENCE_S, Absence, DrainReport, RackPaths
 from hopsight.api.repair.labels import Labels
-from hopsight.api.repair.members import UNKNOWN, Members, cables_of
+from hopsight.api.repair.members import MOST_LEGS, UNKNOWN, Members, cables_of
 from hopsight.api.repair.parts import LATELY_S, Parts
 from hopsight.api.repair.reliance import relied_on
 from hopsight.api.repair.remains import Remains
@@ -29,13 +29,14 @@ UNSAFE, NOT_KNOWN = "Unsafe: {}.", "hopsight cannot say that it is safe: {}."
 SAFE = "Safe, by the count of paths: "
 MAY_BE_BACK = NOT_KNOWN.format("a part that was out of service may be back. Ask again")
 NOT_IN_USE = "it is on no path that is in use"
-MEMBERS_DOWN = "would keep too few paths without the bundles' members that your Prometheus has as down"
+MEMBERS_DOWN = "would keep too few paths without the bundles' members that {} has as down"
 MEMBERS_UNSEEN = (
     "would keep enough paths only if enough members of the bundles are up, which no probe shows; "
-    "link states that `repair.prometheus` has scraped since the question would"
+    "link states that `gnmi` has brought or `repair.prometheus` has scraped since the question would"
 )
 BUNDLES = " Each bundle without its members' link states is counted as a single cable."
-BUNDLES_SEEN = " Enough members of the bundles are up, by your Prometheus."
+BUNDLES_SEEN = " Enough members of the bundles are up, by {}."
+BONDS = " The other leg of each bond is up and receives frames, by {}."
 
 
 def check_drain(
@@ -106,6 +107,7 @@ class _Drain:
         wiring = self._wiring = labels.wiring
         fabric = self._fabric = wiring.fabric
         self._cables, self._reserved = cables_of(wiring, members, since), reserved.difference(asked)
+        self._members, self._source = members, next((each.source for each in members.values()), "")
         self._absent = {place: why for place, why in absent.items() if place not in asked}
         # Each of these lacks more than the one before. A part in maintenance may still be in use, as may a silent
         # server, so neither hides whom this drain touches.
@@ -155,6 +157,7 @@ class _Drain:
         verdict, answer = self._verdict(cut_off, unseen)
         has_bundles, around = bool((self._wiring.cables[has_link] > 1).any()), {None, *near, *self._host_names(hosts)}
         are_known = bool(np.equal(*self._cables)[has_link].all())
+        of_bundles, of_bonds = BUNDLES_SEEN.format(self._source) if are_known else BUNDLES, BONDS.format(self._source)
         untested = {
             "whether the paths that are left can carry the load": True,
             f"a link that was shut in the last {LATELY_S:.0f} s": verdict == "safe" and self._since == -np.inf,
@@ -166,7 +169,7 @@ class _Drain:
         return DrainReport(
             stale=picture.stale,
             verdict=verdict,  # type: ignore[arg-type]
-            answer=answer + (BUNDLES_SEEN if are_known else BUNDLES) * (has_bundles and verdict == "safe"),
+            answer=answer + (of_bundles * has_bundles + of_bonds * bool(self._legs_left)) * (verdict == "safe"),
             parts=[*map(str, self._asked)],
             least_paths=self._least,
             racks_affected=len(self._racks),
@@ -274,8 +277,11 @@ class _Drain:
         for host, tor in self._parts.moved.items():
             if touched & {host, tor}:
                 return f"{host} is seen under {tor}, which is not where the topology has it"
-        if len(bonded := self._nics[self._fabric.bond_mate[self._nics] != self._nics]):
-            return f"no probe shows that the other leg of each bond is up, as of {self._fabric.nic_host[bonded[0]]}"
+        for leg in self._legs_left:
+            if (known := self._members.get(leg)) and not known.most:
+                return f"{leg}, the other leg of a bond, is down by {known.source}"
+            if not (known and any(at >= self._since for at in known.up[0])):
+                return f"no probe shows that the other leg of each bond is up, as of {by_its_host(leg).peer}"
         if lost := self._leaving_a_fabric():
             return "{} would have no port left in the fabric of {}, for which its others may not stand in".format(*lost)
         if not self._parts.carrying(self._since).any():
@@ -286,7 +292,7 @@ class _Drain:
             general = f"it relies on parts that are not seen to be healthy and to carry traffic: {listed(unseen)}"
             return general + self._but_for_racks_out_of_sight()
         least, most = self._cables
-        for cables, why in ((most, MEMBERS_DOWN), (least, MEMBERS_UNSEEN)):
+        for cables, why in ((most, MEMBERS_DOWN.format(self._source)), (least, MEMBERS_UNSEEN)):
             paths = self._seen.paths_over(cables)[self._racks]
             if len(racks := self._racks[paths < self._needed(self._racks)]):
                 return f"{listed(self._parts_at(racks[:MOST_NAMES]))} {why}"
@@ -304,6 +310,13 @@ class _Drain:
                 both = " and ".join(self._parts_at(np.array(pair)))
                 return f"{both} may be joined only by a longer way, which their traffic may not be routed over"
         return self._detour_as_reserved()
+
+    @cached_property
+    def _legs_left(self) -> list[Place]:
+        """Of the bonds that the drain touches, the legs that it leaves; or both, if it leaves neither."""
+        mates, is_left = self._fabric.bond_mate, self._after.nics
+        nics = self._nics[mates[self._nics] != self._nics]
+        return [*map(self._wiring.place_of_nic, nics[is_left[nics] | ~is_left[mates[nics]]][: MOST_LEGS + 1].tolist())]
 
     def _leaving_a_fabric(self) -> tuple[str, str] | None:
         """A host that the drain touches, and the first prober of a domain in which it keeps no port that is seen."""

@@ -11,7 +11,9 @@ import numpy as np
 import structlog
 
 from hopsight.api.coverage import Picture
-from hopsight.api.repair import absences, happenings
+from hopsight.api.gnmi import cables
+from hopsight.api.gnmi.watch import POWER_S, WORDS_S, SwitchWatch
+from hopsight.api.repair import absences, happenings, members
 from hopsight.api.repair.clocks import is_shared, of_clock
 from hopsight.api.repair.delays import Delays, of_queues
 from hopsight.api.repair.held_back import Holds, is_held_back, since_its_end_s
@@ -54,7 +56,9 @@ log = structlog.get_logger()
 class RepairKeeper:
     """Thread-safe."""
 
-    def __init__(self, config: Config, ledger: Ledger, tracker: Tracker, node: str = "") -> None:
+    def __init__(
+        self, config: Config, ledger: Ledger, tracker: Tracker, node: str = "", gnmi: SwitchWatch | None = None
+    ) -> None:
         self._countdown = Countdown(ledger.etcd, node)
         self._etcd, self._tracker, self._node = ledger.etcd, tracker, node
         self._relapses, self._probing = Relapses(ledger, tracker), config.probing
@@ -64,6 +68,12 @@ class RepairKeeper:
         self.first_labels, self.forget_labels = partial(first_labels, ledger.etcd), partial(forget_labels, ledger.etcd)
         self.stored_labels = partial(stored_labels, ledger.etcd)
         self.prometheus = Prometheus(config.repair.prometheus) if config.repair.prometheus else None
+        self.gnmi = gnmi
+        self.members_near: Callable[[Wiring, list[Place]], members.Members] | None = None  # for a drain
+        if self.gnmi:
+            self.members_near = partial(cables.members_near, self.gnmi.feed)
+        elif self.prometheus:
+            self.members_near = partial(members.members_near, self.prometheus)
         self._wiring, self.holds = Wiring(tracker.fabric), Holds()
         self.last_labels = Labels(self._wiring, {})  # for whoever cannot wait
         self._works: tuple[float, list[Work], list[Ended]] = -math.inf, [], []  # with when they were asked for
@@ -78,18 +88,25 @@ class RepairKeeper:
             (self._follow, 0, FOLLOW_S),
             (self._count_down, 0, TICK_S),
             (self.note, 0, NOTE_S),
-            (VerifyResults(self._etcd, self._tracker, self).conclude, 0, FOLLOW_S),
+            (
+                VerifyResults(self._etcd, self._tracker, self, self.gnmi.feed if self.gnmi else None).conclude,
+                0,
+                FOLLOW_S,
+            ),
             (self._relapses.watch, 0, FOLLOW_S),
             (self._read_ahead, FOLLOW_S, READ_AHEAD_S),
             (self._read_delays, DELAYS_S, DELAYS_S),
             (self.label_store.settle_import, SAVE_S, SAVE_S),
             (self.recorder.save, SAVE_S, SAVE_S),
+            *[(self._review_power, 0, POWER_S), (self._read_ports, 0, WORDS_S)] * bool(self.gnmi),
         ):
             how = chore, first_s, every_s
             threading.Thread(target=self._repeat, args=how, name=chore.__name__, daemon=True).start()
 
     def stop(self) -> None:
         self._stopped.set()
+        if self.gnmi:
+            self.gnmi.feed.close()
 
     def wiring(self, fabric: Fabric) -> Wiring:
         with self._lock:
@@ -133,14 +150,16 @@ class RepairKeeper:
         return last[2]
 
     def is_held_back(self, alert: Alert, alerts: AlertState) -> bool:
-        """Whether the alert is only for links in maintenance, as last read; or that were mended in it."""
+        """Whether the alert is only for links in maintenance, as last read; or that were mended in it; or
+        for switches that are off."""
         picture, works, ends = self._tracker.picture(), self.works, self._works[2]
         is_in_maintenance = is_held_back(alert, self._wiring, works)
         ended_s = since_its_end_s(alert, self._wiring, works, ends, time.time())
         if ended_s < math.inf and alert.state != "resolved" and picture.stale and self._tracker.is_starting:
             return True  # until its first view says whether the link is clean
         clean_s = 0 if picture.blind else picture.clean_s.get(alert.fired.switch, 0)
-        return self.holds.lasts(alert, is_in_maintenance, clean_s, time.monotonic(), ended_s)
+        is_held = self.holds.lasts(alert, is_in_maintenance, clean_s, time.monotonic(), ended_s)
+        return is_held or bool(self.gnmi and self.gnmi.holds(alert, picture))
 
     def taken_out(self, places: Collection[Place], loss: Generation) -> set[str]:
         """The switches of those parts that the topology lacks, unless an operator has applied it since the ledger went
@@ -202,6 +221,14 @@ class RepairKeeper:
     def _follow(self) -> None:
         self.catch_up()
         self.labels(self._tracker.fabric)
+
+    def _review_power(self) -> None:
+        if self.gnmi:
+            self.gnmi.review_power(self._tracker.alerts, self.wiring(self._tracker.fabric))
+
+    def _read_ports(self) -> None:
+        if self.gnmi:
+            self.gnmi.read_ahead(self._tracker.alerts, self.wiring(self._tracker.fabric))
 
     def _read_works(self) -> None:
         asked_at, works = time.monotonic(), read_works(self._etcd, time.time())

@@ -1,4 +1,4 @@
-"""How many cables of each bundle are up, by the link states in the operator's Prometheus.
+"""How many cables of each bundle are up, by the link states in the operator's Prometheus; or see `gnmi/cables.py`.
 
 No probe shows that: a bundle's hash goes round a member that is down.
 """
@@ -14,13 +14,15 @@ from hopsight.topology.cabling import spread
 from hopsight.topology.tiers import tiers_of
 
 MOST_BUNDLES = 500  # chosen: so that one query names a few thousand ports at most
+MOST_LEGS = 400  # chosen: of bonds, whose counters are read for one drain
 
 
 class Cables(NamedTuple):
-    """Of one bundle that carries traffic."""
+    """Of one bundle that carries traffic, or of one leg of a bond."""
 
     most: int  # how many may be up
     up: list[list[float]]  # for each of its ends: when each member was last seen to be up, by the monotonic clock
+    source: str = "your Prometheus"
 
     def least(self, since: float) -> int:
         return min(self.most, max(1, *(sum(at >= since for at in end) for end in self.up)))
@@ -32,7 +34,7 @@ UNKNOWN: Members = {}
 
 def members_near(source: Prometheus | None, wiring: Wiring, drained: Iterable[Place]) -> Members:
     """For the bundles that the drain may rely on, those nearest to the racks first."""
-    if not source or not (bundles := [*map(wiring.place_of_link, _bundles_near(wiring, drained))]):
+    if not source or not (bundles := [*map(wiring.place_of_link, bundles_near(wiring, drained))]):
         return {}
     ends = {
         bundle: [[(near, port) for port in wiring.interfaces(near, far)] for near, far in (pair, pair[::-1])]
@@ -57,7 +59,7 @@ def cables_of(wiring: Wiring, members: Members, since: float) -> tuple[np.ndarra
     return least, most
 
 
-def _bundles_near(wiring: Wiring, drained: Iterable[Place]) -> list[int]:
+def bundles_near(wiring: Wiring, drained: Iterable[Place]) -> list[int]:
     number, found = wiring.fabric.number, dict[int, None]()
     ends = [number[end] for place in drained for end in place if end and end in number]
     for tiers in tiers_of(wiring):

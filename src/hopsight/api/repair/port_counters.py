@@ -85,7 +85,8 @@ class Prometheus:
             if state.link in ("shut", "down")
         ]
         return CounterReport(
-            ports=known[:MOST_PORTS], readings=[*readings, *_drops(known, [states[port] for port in {*named, *own}])]
+            ports=known[:MOST_PORTS],
+            readings=[*readings, *about_drops(known, [states[port] for port in {*named, *own}])],
         )
 
     def links(self, ports: Collection[Port], wiring: Wiring) -> tuple[dict[Port, str | None], dict[Port, float]]:
@@ -171,7 +172,7 @@ def _power_of(switch: str, claim: AlertEvent, facing: list[PortState]) -> str | 
     return None
 
 
-def _drops(known: list[PortState], suspected: list[PortState]) -> Iterator[str]:
+def about_drops(known: list[PortState], suspected: list[PortState]) -> Iterator[str]:
     if bad := [f"{_name(state)} ({state.fcs_errors:,.1f} a second)" for state in known if state.fcs_errors]:
         yield f"frames with a bad FCS arrive at {listed(bad)}: look at the cable and its optics"
     full = sorted((state for state in suspected if state.discards), key=lambda state: -(state.discards or 0))

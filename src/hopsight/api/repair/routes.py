@@ -248,11 +248,13 @@ def rack_metrics(node: Node) -> Response:
 
 @router.get("/port-counters", responses=problems(404, 503), dependencies=OUTSIDE.for_route)
 def port_counters(node: Node, switch: str) -> CounterReport:
-    """The link state, discards and FCS errors that your Prometheus now has for the ports of the switch's last alert."""
-    source = node.repairs.prometheus
-    return (
-        source.report(last_alert(node, switch).claim, node.repairs.wiring(node.fabric)) if source else CounterReport()
-    )
+    """The link state and counters of the ports of the switch's last alert, by gNMI or else by your Prometheus."""
+    gnmi, prometheus, found = node.repairs.gnmi, node.repairs.prometheus, CounterReport()
+    if gnmi:
+        found = gnmi.report(last_alert(node, switch), node.repairs.wiring(node.fabric))
+    if prometheus and (found.trouble or not gnmi):
+        found = prometheus.report(last_alert(node, switch).claim, node.repairs.wiring(node.fabric))
+    return found
 
 
 def last_alert(node: ApiNode, switch: str) -> Alert:

@@ -163,6 +163,7 @@ class PortState(BaseModel):
     link: Literal["up", "down", "shut"] | None
     discards: float | None = Field(description="a second, of packets that were to leave by it")
     fcs_errors: float | None = Field(description="a second")
+    pauses: float | None = Field(None, description="pause frames a second that arrive at it; only over gNMI")
 
     @property
     def is_known(self) -> bool:
@@ -170,8 +171,9 @@ class PortState(BaseModel):
 
 
 class CounterReport(BaseModel):
-    """It is empty if the configuration names no Prometheus."""
+    """It is empty if the configuration has neither `gnmi` nor a Prometheus."""
 
+    source: str = Field("your Prometheus", description="whose word this is")
     readings: list[str] = Field([], description="what the counters say, which packets cannot")
     ports: list[PortState] = Field([], description="at both ends of the alert's links, the worst first")
     trouble: str | None = Field(None, description="why there are none")

@@ -27,6 +27,10 @@ class FabricSeries:
 
     def collect(self) -> Iterator[Metric]:
         yield from self._coverage()
+        if gnmi := self.repairs.gnmi:
+            followed, switches, _ = gnmi.health
+            by_state = {("followed",): followed, ("unknown",): switches - followed}
+            yield gauges("gnmi_switches", "Whether this api node has their own state.", ("state",), by_state)
         if not self.picture.stale:
             yield from self._alerted_parts()
             yield from self._delays()

@@ -36,6 +36,7 @@ class Doubts(NamedTuple):
     alerted: frozenset[str] = frozenset()  # every part that an open alert names
     left_out: tuple[str, ...] = ()  # the ports and links of the part that got no probes, in words
     open_alerts: tuple[tuple[str, int], ...] = ()  # each that names the part: its switch, and its last `seq`
+    of_cables: str = ""  # what the switches say of those of its bundles and bonds, if a pass rests on that
 
 
 def matters(happening: Happening) -> bool:

@@ -26,6 +26,7 @@ SWITCH_SHARE = 0.25  # chosen: of the promised loss, for `under`; above the back
 LEG_RATE, MOST_RATE = 10_000, 200_000  # chosen: probes a second, on one link and in all; the last is 2.4 Gbit/s
 NIC_SHARE = 0.2  # derived: of `nic_cap`; the baseline may take half, and the probers lend half of the rest
 LONGEST_BY_DEFAULT_S, SIBLINGS = 120, 2
+WHICH_CABLE = "no probe shows which cable of"
 NOT_BY_LOOPBACKS = {
     "blackhole": "its open alert is for a black hole, which probes on other flows cannot rule out",
     "congestion": "its open alert is for congestion, which comes and goes with the load",
@@ -61,9 +62,7 @@ def plan(
     bundles = [str(wiring.place_of_link(link)) for link in links if wiring.cables[link] > 1]
     bundles += [str(place) for place, cables in _side_links(places, wiring).items() if cables > 1]
     bonded = [fabric.nic_host[nic] for nic in nics if may_be_bonded(fabric, nic)]
-    doubts = [
-        f"no probe shows which cable of {listed([*dict.fromkeys(each)])} it took" for each in (bundles, bonded) if each
-    ]
+    doubts = [f"{WHICH_CABLE} {listed([*dict.fromkeys(each)])} it took" for each in (bundles, bonded) if each]
     return Verification(
         id=id_at(now) + secrets.token_hex(2),
         part=part,

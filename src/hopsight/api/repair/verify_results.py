@@ -4,6 +4,8 @@ import math
 import time
 from typing import TYPE_CHECKING, NamedTuple
 
+from hopsight.api.gnmi.cables import CableWatch, judged_with
+from hopsight.api.gnmi.views import Source
 from hopsight.api.repair import verify_doubts, verify_verdict
 from hopsight.api.tracker import Tracker
 from hopsight.base.repairs import Verification
@@ -24,9 +26,10 @@ class Start(NamedTuple):
 
 
 class VerifyResults:
-    def __init__(self, etcd: Etcd, tracker: Tracker, keeper: "RepairKeeper") -> None:
-        self._etcd, self._tracker, self._keeper = etcd, tracker, keeper
+    def __init__(self, etcd: Etcd, tracker: Tracker, keeper: "RepairKeeper", gnmi: Source | None = None) -> None:
+        self._etcd, self._tracker, self._keeper, self._gnmi = etcd, tracker, keeper, gnmi
         self._starts: dict[str, Start] = {}
+        self._cables: dict[str, CableWatch] = {}
         self._looked_at = -math.inf
 
     def conclude(self) -> None:
@@ -34,8 +37,13 @@ class VerifyResults:
         asked_at, running, now = time.monotonic(), verifications.under_way(self._etcd)[0], time.monotonic()
         new, self._looked_at = Start(now, now - self._looked_at < WITNESS_S), asked_at
         self._starts = {each.id: self._starts.get(each.id, new) for each in running}
+        self._cables = {name: watch for name, watch in self._cables.items() if name in self._starts}
         for each in running:
             noticed_at, is_witnessed = self._starts[each.id]
+            if self._gnmi:
+                if each.id not in self._cables:
+                    self._cables[each.id] = CableWatch(each, self._keeper.wiring(self._tracker.fabric), noticed_at)
+                self._cables[each.id].look(self._gnmi)
             if (age_s := time.monotonic() - noticed_at) > each.seconds + LAST_COUNTS_S + WITNESS_S * (not is_witnessed):
                 began_at = min(time.time() - age_s, math.inf if is_witnessed else each.at)
                 self._judge(each, began_at)
@@ -48,5 +56,7 @@ class VerifyResults:
         seen = keeper.seen_in(wiring, ends, (began_at, until), verify_doubts.matters)
         here = due.model_copy(update={"at": began_at})
         doubts = verify_doubts.doubts_about(here, wiring, seen, picture, self._tracker.alerts, until)
+        if watch := self._cables.get(due.id):
+            due, doubts = judged_with(watch, due, doubts, picture)
         report = verify_verdict.judge(due, tables, keeper.delays.classes, doubts)
         verifications.conclude(self._etcd, due.id, codec.encode_model(report))

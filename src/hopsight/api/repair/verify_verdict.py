@@ -48,11 +48,14 @@ def judge(
     larger = [
         f"packets of more than {size:,} bytes {way}" for way, size in (doubts.sizes if doubts else ()) if size < MTU
     ]
+    uncounted = ["loss on one cable of a bundle or bond that its switches do not count"] * bool(
+        doubts and doubts.of_cables
+    )
     return VerifyReport.model_validate(
         asked.model_dump(exclude={"legs"})
         | said
         | {"open_alerts": dict(doubts.open_alerts) if doubts and verdict == "passed" else {}}
-        | {"untested": [*UNTESTED, *larger, *(doubts.left_out if doubts else ())]}
+        | {"untested": [*UNTESTED, *larger, *uncounted, *(doubts.left_out if doubts else ())]}
     )
 
 
@@ -114,6 +117,8 @@ def _verdict(asked: Verification, legs: list[LegReport], measured: str, doubts: 
         return "unknown", f"hopsight cannot say that it is mended: {measured}, but {'; and '.join(reasons)}."
     which = "each of its links loses" if len({leg.name for leg in legs}) > 1 else "it loses"
     answer = f"Passed: {measured}, so {which} under {percent(loss.high)}, at 95% confidence."
+    if doubts.of_cables:
+        answer += f" {doubts.of_cables}"
     if sizes := ", ".join(f"{size:,} bytes {way}" for way, size in doubts.sizes):
         answer += f" That holds only for packets of up to {sizes}; larger ones were not tested."
     if doubts.left_out:

@@ -21,7 +21,7 @@ function impactCard(name, { data: found, problem }) {
     rest > 0 && quiet(`And ${rest.toLocaleString("en")} more: `, h("code", `hopsight impact ${name}`), " lists them all."));
 }
 
-const countersCard = ({ data: found, problem }) => !problem && (found?.trouble || found?.ports.length > 0) && card("Its ports, by your Prometheus",
+const countersCard = ({ data: found, problem }) => !problem && (found?.trouble || found?.ports.length > 0 || found?.readings.length > 0) && card(`Its ports, by ${found.source}`,
   found.trouble && quiet(`${capital(found.trouble)}.`),
   found.readings.map((reading) => h("p", `${capital(reading)}.`)),
   table(["Switch", "Port", "Link", "Discards/s", "FCS errors/s"], found.ports.map((port) =>
