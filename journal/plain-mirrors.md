@@ -2,7 +2,7 @@
 
 **Decision:** mend how probes are shared out, and build no marks by segment. In a large fleet a suspect's own mirror allows 8 to 17 marked losses a second, which is enough.
 The time went elsewhere: repeats were cut in the whole fleet, the probers halved the orders for new pages, shadows were never sent, and ToRs were tried with probes that prove nothing.
-A topology may also state each mirror's limit. **The drill at full size does not yet pass:** its last traced run paged all in time, but too many switches read `partial`. See [the second look](#a-second-look-at-full-size).
+A topology may also state each mirror's limit. **The drill at full size does not yet pass:** in its last two runs one and three pages of 300 were late. See [the second look](#a-second-look-at-full-size).
 
 The gear has no sequence numbers and no egress copies. Its mirrors pass 20,000 copies a second at ToRs and leaves, 50,000 at spines and 200,000 at borders.
 
@@ -96,8 +96,11 @@ One run each, on 32 cores and different seeds. Each row adds to the one above. F
 | each run counts; limits over a whole second; more shadows; a link's loss divided by its side's links | 297 | 3.1, 7.8, 15.6 | 3.8; 4.5 | 14% |
 | limits by single reports and their true time; the rack's losses | 298 | 3.0, 7.4, 11.5 | 5.5; 4.1 | 9.9% |
 | repeats as seen, in place of that division | **300** | 2.9, 6.3, 9.1 | 5.3; 3.6 | 9.8% |
+| **as kept:** no extra shadows, and five policed mirrors to outweigh a reading where two had done | 299 | 3.0, 6.6, 10.1 | | 3.9% |
+| the same at 50fe8fc3, untraced | 297 | 2.9, 7.8, 12.8 | | 6.0% |
 
-No run had a false alert. The code that was kept lacks the extra shadows, and needs five policed mirrors where these runs needed two.
+No run had a false alert. The last two rows also hold other changes of the same hour. Their four late pages were proved after 7 to 10 s, and three of them were written 2.5 to 5.7 s after that.
+The tenth, as kept, passed on seed 84300062: p99 4.2 s, and 3.2% `partial`.
 On real processes at a tenth of the size, six outages at ToRs took 7.6 s on average before the first mend, and 5.0 s with it and with limits that read half too low.
 
 ### What failed
@@ -130,6 +133,7 @@ It is the policer that keeps the peak: at one time 14 leaves and 2 ToRs had been
 ## What is left
 
 - Outages of 2 ms come five times a second. On the way into a switch, 20 to 40 must take loopbacks before its own policer of IP-in-IP is ruled out, and those pages took 7 to 15 s. The shadows could show it sooner, since a policer cuts long runs.
-- In each of the last two runs one leaf's alert was not resolved within 60 s of its fault's end; in the three before, none. One had a 2% link, and the other's alert listed three faults for one. Neither was traced.
+- In three of the last four runs, the alert of one leaf or spine was not resolved within 60 s of its fault's end; in the three runs before, none. One had a 2% link, and another's alert listed three faults for one.
+  The cause was not found, and may be among these mends. A tenth with 31 faults at leaves and a killed analyzer did not show it.
 - While a switch is sighted, the best fit to its marked losses sometimes gives it none of them, for seconds on end.
 - A localizer that takes a cell over after a failure learns the limits afresh. A stated limit avoids that.
