@@ -2,7 +2,7 @@
 
 A prober may now send 6.5 million probes a second, and a large fleet's follow-up takes the time that its probers have in hand.
 A probe costs the prober about 15% less and the lab about 12% less. A prober that is short of time first stops reading payloads, then gives up follow-up, and only then sheds its baseline.
-`larkfield-production` now passes on 32 fast cores. **It takes 17 cores where the aim was 12, and its p99 is over the aim of 5 s.**
+`larkfield-production` now passes on 32 fast cores. **It takes 16 cores where the aim was 12.** Its p99 was 5.02 s in the last run, against an aim of 5.
 
 ## The problem
 
@@ -75,12 +75,14 @@ By the acceptance checks, on 32 cores, one run each with other seeds. All paged 
 | EPYC; about the same code | 38.4 | 12% | 2.4, 6.5 | 6.4, 8.0, 16.2 | fails |
 | EPYC; the higher cap, skimming the baseline, the lab's changes | 42.9 | 5.5% | 2.5, 6.4 | 7.4, 7.9, 17.8 | **passes** |
 | EPYC; and the larger ring | 43.7 | 4.8% | 2.3, 5.5 | 7.1, 8.0, 17.0 | **passes** |
+| EPYC; `50fe8fc3`, with all of these, and cheaper analyzers and localizers | 43.8 | 2.7% | 2.2, 5.0 | 6.5, 7.7, 16.1 | **passes** |
 
-`partial` includes readings that the check excuses. **So passing costs a core more than failing did.**
+`partial` includes readings that the check excuses. The probers now send 14% more on the cores that they took before. The Xeon was not run again, nor were 24 cores.
+With six failures of analyzers added, on a host that withheld a core, the pace fell to between 55 and 92% during the fault at a border, and two faults were paged late. So there is still little to spare.
 
 ## The distance from the floors, and what stands in the way
 
-| stage | floor, ns a probe | now, replayed | cores of one prober at full size, in the last run above |
+| stage | floor, ns a probe | now, replayed | cores of one prober at full size, in the fourth run above |
 | --- | --- | --- | --- |
 | write and send | 12 | 48 | 0.34 |
 | list, read and match a reply | 7 | 38 | 0.22 |
