@@ -1,6 +1,7 @@
 # Cheaper localizers, analyzers and heartbeats
 
-A cell's owner costs about a tenth less, its standby a seventh, and an analyzer's look a fifth. A standby takes over sooner, and a capture that is a little behind no longer turns the fleet `partial`.
+Played back, a cell's owner costs about a tenth less, its standby a seventh, and an analyzer's look a fifth. **Whole drills did not confirm that:** they differed by 1 to 2%.
+A standby takes over sooner, and a capture that is a little behind no longer turns the fleet `partial`.
 **The aim of 12 cores was missed:** no line has over 6% of a localizer's time. The slowest pages wait for probes, and not for a pass.
 
 ## How it was measured
@@ -36,15 +37,27 @@ By `perf`, an owner spends 45% in the interpreter, 26% in NumPy and 17% in its c
 | It weighs a few losses at most every 2.5 s | a standby | 0.144, 0.154 | 0.129, 0.137 |
 | A port is guessed from its peer's number before it is searched for | looks, in ms a second | 83, 91 | 75, 79 |
 | A run is summed up in line. Each call had copied the descriptions of some 40 arrays | looks | 83, 91 | 75, 71 |
-| Both, with a table of each port's cell | looks | 83, 91 | 67, 68 |
+| Both, with a table of each port's cell | looks, alternately | 75 to 84 | 63 to 67 |
 | Among over 32 nodes, a localizer sends half the heartbeats to all but probers | 80 idle nodes, in cores: `benchmarks/heartbeats.py 20` | 2.47, 2.46, 2.48 | 2.21, 2.18, 2.21 |
 
-The rows for looks ran minutes apart; the others side by side or alternately.
+The first two rows for looks ran minutes apart; the others side by side or alternately.
+
+All the changes to deciders and looks were then run on real processes: 945702d9 with and without them, in the drill of 42 pods, in this order. The machine's load fell from 50 to 19 meanwhile.
+
+| seed | | localizers' cores | with the analyzers | slowest of 22 pages | quiet switches not called healthy |
+| --- | --- | --- | --- | --- | --- |
+| 84600051 | without | 1.34 | 2.52 | 3.8 s | passed |
+| 84600051 | with | 1.31 | 2.48 | 7.1 s | **28%, failed** |
+| 84600052 | with | 1.30 | 2.47 | 4.5 s | **12%, failed** |
+| 84600052 | without | 1.30 | 2.48 | 4.2 s | **15%, failed** |
+
+The playbacks had promised about 0.2 cores. Why it does not show was not found, nor why the switches were not healthy. Four runs on a busy machine cannot rule out that the changes do harm there.
 
 The profile also showed a step being compiled on duty, the first time that a followed link was weighed. That had stopped each localizer once for 0.3 s.
 
 **The lazier standby widened an old bug.** A pass reads the evidence and then opens trials, and a table counted that reading's losses without its probes. A standby opens its trial while the owner's probes are already being lost.
 In a drill with failing owners it then paged a loss of 2% again as 22%. Only losses that are read after the trial has opened now count.
+With that mend, 42 pods with failing owners passed every check on real processes (84600031, 64 faults). It was not run again at full size.
 
 ## Owners failing, at full size
 
