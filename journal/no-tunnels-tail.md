@@ -12,8 +12,8 @@ The localizers kept up. A probe and its reply take three of a ToR's 20,000 copie
 | --- | --- |
 | Trials of leaves and spines overran the mirrors of faulty ToRs | in a simulation one was offered 38,000 copies a second, of which its own trial had ordered 17,000. Traced flows come from lost probes, so most lead to such racks |
 | A page needs 13 to 27 marked losses, and their number is a matter of luck | by arithmetic, at four a second one page in forty takes over 8 s. That is several in each drill |
-| ToRs' limits were read as 27,000 to 28,000, or as 5,000 after an analyzer's death | the late outages missed a quarter of their copies for 14 s, and so looked like hosts' losses. [This was mended for all policed mirrors](plain-mirrors.md) |
-| Three stalled hosts kept a ToR's losses from counting | one waited 14 s with odds of 50 against its rivals. A simulation with three such hosts did the same |
+| ToRs' limits were read as 27,000 to 28,000, or as 5,000 after an analyzer's death | the late outages missed a quarter of their copies for 14 s, and so looked like hosts' losses. This was mended for all policed mirrors, in b940a82b |
+| Three stalled hosts keep a ToR's losses from counting | one waited 14 s with odds of 50 against its rivals. The record does not show its hosts, but a simulation with three such did the same |
 | Where few flows were known, nearly all crossed the bad link | it then fitted a whole spine or leaf, and neither end was ever proved |
 
 ## What each change gained
@@ -30,6 +30,21 @@ A small run has 3 pods of 24 racks, a large fleet's budget, busy probers and fiv
 
 **Why only 6 of the odds.** An unmarked loss may be anywhere on its path. It is put on the ToR only if three quarters of the rack's marked losses lie on one way through it, but marked runs can miss a full queue that takes single probes.
 So the marked losses must still give odds of 4 by themselves. Eighteen ToRs that lost 0.02% for 28 s, half of them beside a queue that took 0.08%, reached odds of 1.2 at most, where 10 pages.
+
+## The drills
+
+All are on unused seeds, and none had a false alert. The last three rows include the mends to policed mirrors.
+
+| drill, commit | in time | median, 99%, worst, s | cores | judge |
+| --- | --- | --- | --- | --- |
+| `larkfield-no-tunnels`, 7f78eea2 | 296 of 300 | 3.8, 12.1, never | 14.3 | fails |
+| the same, with weighings logged | 298 | 3.6, 9.4, never | 14.9 | fails |
+| with the first three changes, and logged | 294 | 3.1, 13.7, 17.8 | 14.2 | fails: four outages behind overrun mirrors, one analyzer's death, and probably stalled hosts |
+| 50fe8fc3 | 300 | 3.0, 7.9, 8.7 | 13.5 | passes |
+| `tenth-no-tunnels`, 09182836 | 30 of 30 | 2.5, 4.9, 4.9 | 4.0 | passes |
+| the same, another seed | 30 | 2.3, 7.3, 7.3 | 4.1 | passes |
+
+One more large run, shortly before the one that passed, could not be judged, since the lab lost part of its ground truth. So the large drill has one pass, and the small one two, where three of each are wanted.
 
 ## What was tried and dropped
 
