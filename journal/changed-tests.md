@@ -483,3 +483,23 @@ The other three failing cases are the two tests that became looser, and **they s
 After a long spell of 503s only each switch's order is kept: to keep the ledger's, the oldest event would have to be tried before every other, which uses up a receiver's limit on its rate.
 
 One case of `test_links_beside` called `beside.may_be_wider`, which is gone. It now reads `Findings.may_be_wider`, with the same scenario and verdicts.
+
+## Allowances taken out again
+
+The long tests were run with each allowance noting when it was used. Those that follow were then taken out, and the whole suite failed none of them.
+
+| what | now |
+| --- | --- |
+| `listed_links_true`, a part that also lists its switch | as at c837807c |
+| `alert_evidence`, probes from the instant in which a record ends | as at c837807c. The simulator records one more slice, which is where those probes were |
+| `checks/either.py`, any queue in a warning | as at c837807c |
+| `checks/notices.py`, `last_hop_loss` at a faulty ToR's partner | as at c837807c |
+| `answers/draw.py`, full-size packets on the way up | due again, so `test_reassurance[2]` is [B-V2](bugs/B-V2.md)'s expected failure again, as at c837807c |
+| `test_sound_gear`, a spine that goes off | demands its page at both rates |
+| `test_ecn[4]`, and the fault that spreads in `test_on_some_seeds` | no longer expected failures |
+
+These stay, since tests use them and what they accept is true: a listed cause at other switches when just that happened, a queue with WRED, `host_port_silent` under one ToR of a pair, and `ambiguous_loss` at an unlisted switch's twin.
+`load` and `injection` differ only for fabrics with no NICs and for faults of one family.
+
+Someone who wrote none of them read each line that the tests lost since bd8357de. Two tests in `test_no_tunnels` demanded `healthy` of ToRs whose way up was untested, which was a wrong answer; they now demand `partial` of the same runs.
+A new case of `test_rate` had a guessed bound on its interval, failed by it, and now bounds the estimate. A new simulation in `test_no_tunnels` demanded that six first alerts be critical, which held only by luck; it now demands six pages in time, and `test_rack_loss` has the exact cases.

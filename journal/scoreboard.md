@@ -28,6 +28,44 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 50fe8fc3, against ebbdb235, at full size
+
+`larkfield-production`, alternately, on one virtual machine of 32 EPYC cores, with the faults moved to other pods in each pair. **Every run fails, and the new code is no better here:** it sends more probes, but has more `partial`, and 7 late pages against 1.
+Its `healthy` needs 96% of the plan, and this machine sends under 80%. None had a false alert. The host withheld much from the first run and the last.
+
+| commit | seed | in time, of 300 | p50, p99, worst s | `partial` | million probes a second | system cores | CPU-seconds withheld | it also failed for |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ebbdb235 | 92411 | 299 | 3.5, 8.6, 12.4 | 53% | 22.9 | 18.3 | 382 | events that the lab began late |
+| ebbdb235 | 92412 | 300 | 3.0, 6.7, 8.6 | 18% | 27.9 | 19.2 | 26 | |
+| ebbdb235 | 92413 | 300 | 3.0, 7.3, 7.7 | 16% | 28.0 | 18.9 | 81 | an alert that stayed open |
+| 50fe8fc3 | 92411 | 300 | 3.4, 7.7, 8.4 | 72% | 32.0 | 19.3 | 149 | one probe that the lab harmed out of place; not traced |
+| 50fe8fc3 | 92412 | 298 | 3.2, 7.6, 11.8 | 73% | 34.0 | 19.4 | 75 | |
+| 50fe8fc3 | 92413 | 295 | 3.7, 10.8, 12.0 | 89% | 27.7 | 18.4 | 503 | |
+
+On a faster EPYC machine, one run of each commit, in this order, with the drills' own faults. Those faults were also used to find what to mend. None had a false alert. A `+` marks a commit with extra logging that is not on main.
+
+| drill | commit | seed | in time | p50, p99, worst s | `partial` | million probes a second | cores | withheld | judge |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| production | 3fa8e6e0+ | 92304 | 299 | 2.4, 6.5, 10.8 | 12% | 38.4 | 16.2 | 35 | fail |
+| | 453c5e17, with the higher `max_rate` | 92307 | 300 | 2.5, 6.4, 9.9 | 5.5% | 42.9 | 17.8 | 66 | pass |
+| | c59293f8+ | 92312 | 300 | 2.3, 5.5, 7.4 | 4.8% | 43.7 | 17.0 | 45 | pass |
+| | **50fe8fc3** | 92319 | 300 | 2.2, 5.0, 8.2 | 2.7% | 43.8 | 16.1 | 37 | pass |
+| the same, with six owners killed, paused or cut off | 886d9286+ | 92314 | 304 of 306 | 3.1, 9.5, 11.1 | 47% | 40.9 | 17.1 | 163 | fail; three alerts stayed open |
+| plain mirrors | 7f78eea2 | 92302 | 297 | 3.2, 9.9, 11.3 | 19% | 38.2 | 18.0 | 54 | fail |
+| | 67eedeb7+ | 92305 | 298 | 3.2, 9.8, never | 15% | 38.1 | 17.9 | 51 | fail |
+| | 7f798ddd+ | 92308 | 297 | 3.1, 7.8, 15.6 | 14% | 38.2 | 17.6 | 29 | fail |
+| | e16cd256+ | 92311 | 298 | 3.0, 7.4, 11.5 | 9.9% | 42.8 | 18.8 | 81 | fail; an alert stayed open |
+| | 61159dbf+ | 92313 | 300 | 2.9, 6.3, 9.1 | 9.8% | 42.9 | 18.2 | 35 | fail; the same |
+| | 6915767d+ | 92315 | 299 | 3.0, 6.6, 10.1 | 3.9% | 43.4 | 17.7 | 21 | fail; the same |
+| | **50fe8fc3**, with [N966](bugs/N966.md)'s fourth fix | 92317 | 297 | 2.9, 7.8, 12.8 | 6.0% | 44.1 | 17.7 | 37 | fail |
+| no IP-in-IP | 7f78eea2 | 92303 | 296 | 3.8, 12.1, never | 17%, [wrongly few](no-tunnels-tail.md) | 32.1 | 14.3 | 102 | fail |
+| | 53ab3041+ | 92306 | 298 | 3.6, 9.4, never | 17% | 32.3 | 14.9 | 32 | fail |
+| | 6b9ef870+ | 92309 | 294 | 3.1, 13.7, 17.8 | all | 32.4 | 14.2 | 45 | fail |
+| | 9c4bafac+ | 92316 | | | | | | | not judged: the lab could not write the ground truth of 78,655 probes in time |
+| | **50fe8fc3** | 92318 | 300 | 3.0, 7.9, 8.7 | all, as is due | 32.8 | 13.5 | 80 | pass |
+
+No sweep of the campaigns was run on 50fe8fc3, and a few mends to deciding came after it.
+
 ### 1950147c, on common gear at full size
 
 One run each on 32 EPYC cores, with new seeds and the faults moved to other pods. **Both fail.** Neither had a false alert, and every fault was paged at last. No older commit took turns with them.

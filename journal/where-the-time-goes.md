@@ -62,3 +62,58 @@ The tail from 90% to the last is 1.9 s. Why the ten slowest were last:
 | 2 | outages of 2 ms: each needed over 300 marked drops, and 2.6 to 3.6 s for its proof |
 | 2 | waited 1.4 and 1.6 s between the proof and the page |
 | 1 | a leaf that drops large probes with their copies: 3.9 s and 80 marked drops for its proof |
+
+## After: 50fe8fc3
+
+This has [cheaper probes and a higher cap on them](full-plan.md), [cheaper rounds](rounds.md), and the mends for [plain mirrors](plain-mirrors.md) and for [fabrics without IP-in-IP](no-tunnels-tail.md).
+These runs were on 32 EPYC cores that are faster than those above, so **the two sections are no comparison.** On this machine the earlier code, with a sampler in it, took 2.4 and 6.5 s on 16.2 cores, and failed with 12% `partial` and a late page.
+[The scoreboard](scoreboard.md#50fe8fc3-against-ebbdb235-at-full-size) has the runs that took turns, on a slower machine. All of those fail.
+
+`larkfield-production`, seed 92319, passes the judge. **It took 2.2 s typically and 5.0 s for the slowest 1%: nearly four and three times the limit.** The judge's p99 is the fourth slowest of 300, and the tables' is the third.
+
+| stage | faults | reached by half, s | by 90% | by 99% | by all | mean in it | in the slowest 10% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| first drop | 300 | 0.11 | 0.71 | 2.71 | 3.44 | 0.25 | 0.64 |
+| suspect | 300 | 0.95 | 1.72 | 3.99 | 7.06 | 0.86 | 1.27 |
+| proved | 300 | 1.99 | 2.93 | 4.86 | 8.13 | 1.01 | 1.67 |
+| written | 300 | 2.18 | 3.43 | 5.07 | 8.16 | 0.20 | 0.64 |
+| read by a client | 300 | 2.23 | 3.49 | 5.11 | 8.20 | 0.06 | 0.05 |
+
+| role | cores computing | in the kernel | queued for a core | on disk | wakes a second | busiest thread: median | 90% | most | queued | asleep |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| prober | 5.95 | 0.52 | 3.46 | 0.00 | 19548 | 45% | 46% | 46% | 25% | 30% |
+| analyzer | 3.05 | 0.49 | 1.22 | 0.00 | 8565 | 44% | 49% | 49% | 6% | 49% |
+| localizer | 4.12 | 0.33 | 2.18 | 0.00 | 7892 | 36% | 41% | 47% | 7% | 57% |
+| api | 0.67 | 0.11 | 0.79 | 0.00 | 2861 | 11% | 11% | 11% | 4% | 85% |
+| store | 0.48 | 0.29 | 1.00 | 0.15 | 5329 | 4% | 9% | 10% | 3% | 93% |
+| lab | 7.45 | 0.24 | 1.56 | 0.00 | 2911 | 48% | 51% | 51% | 10% | 43% |
+
+The system took 16.0 of 32 cores, and the host withheld 37 CPU-seconds.
+It sent 43.7 million probes a second.
+
+The tail from 90% to the last is 4.7 s, and from 90% to 99% 1.6 s. Why the ten slowest were last:
+
+| faults | why |
+| --- | --- |
+| 4 | began while a prober's machine was away. The slowest then took 6.7 s from its first drop to become a suspect; the others waited 0.8 to 2.4 s between the proof and the page |
+| 3 | waited 2.7 to 3.4 s for a first drop, in one class of one ToR |
+| 2 | took 2.7 and 3.7 s from the first drop to become a suspect |
+| 1 | outages of 2 ms: 3.8 s and 300 marked drops for its proof |
+
+### On common gear
+
+Each pair is one run of 7f78eea2 and one of 50fe8fc3, on that machine. The figures are the mean seconds in each stage, and in brackets those of the slowest tenth.
+
+| drill | to the first drop | to a suspect | to the proof | to the page | p50, p99 | in time |
+| --- | --- | --- | --- | --- | --- | --- |
+| plain mirrors, before | 0.21 (0.48) | 1.16 (1.92) | 1.66 (3.43) | 0.44 (1.12) | 3.2, 9.9 | 297 |
+| after | 0.18 (0.34) | 0.98 (1.45) | 1.64 (3.14) | 0.27 (0.76) | 2.9, 7.8 | 297 |
+| no IP-in-IP, before | 0.34 (0.56) | 0.81 (0.84) | 2.10 (4.34) | 0.77 (2.15) | 3.8, 12.1 | 296 |
+| after | 0.33 (0.68) | 0.77 (1.20) | 1.93 (3.22) | 0.12 (0.68) | 3.0, 7.9 | 300 |
+
+## What stands in the way
+
+- **Evidence, for the time.** A typical fault drops its first probe in 0.1 s, and then needs 0.9 s to become a suspect and 1.0 s to be proved. Each of those steps waits for copies, which take up to 0.8 s here, and the slowest pages for steady loss had 18 to 27 marked drops where three must be listed.
+  Twice the limit needs one such wait and not two, so marked probes would have to follow a first loss at once. That was not tried.
+- **The probes that `healthy` needs, for the cores.** It takes about 43 million a second, and below 96% of the plan most ToRs read `partial`. A probe costs a prober 148 ns in all, against a floor of 19, and [its profile is flat](full-plan.md).
+- **A slow machine.** One that sends only 28 to 34 million still fails, and its follow-up is then shed first: of seven late pages there, at least four had come as a warning first.

@@ -68,10 +68,6 @@ class Layout:
             return False
         return {near for near in (switch, *self.below(switch)) if self.tier_of(near) == "tor"} <= self._empty_racks
 
-    def bonded_with(self, tor: str) -> set[str]:
-        """The other ToRs that its servers are bonded to."""
-        return self._partners.get(tor, set()) - {tor}
-
     def is_on_host_port(self, event: Event) -> bool:
         return self.tier_of(getattr(event, "peer", None) or "") == "host"
 
