@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (95)
+## Open, or partly fixed (94)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -24,6 +24,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
 | [FLEET1](FLEET1.md) | Quiet loss towards a rack of one or two NICs is paged late (partly fixed) | late or missed | `lab/sim/test_fabrics.py`, `prober/test_whole_probers.py` |
 | [FLEET2](FLEET2.md) | A bare rail that drops before it copies is not always told from its prober (partly fixed) | late or missed | `lab/sim/test_fabrics.py` |
+| [FLEET3](FLEET3.md) | With no hosts, sound switches read partial for a second or two as a fault begins | other | `lab/drill/test_drills.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
 | [FULL1](FULL1.md) | At full size a few faults are paged late, and a full machine reads partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
 | [HID4](HID4.md) | An alert for one link leaves out a second fault of its switch (partly fixed) | wrong answer | `lab/sim/test_beneath_an_alert.py` |
@@ -101,7 +102,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (937)
+## Fixed (940)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
