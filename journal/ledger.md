@@ -38,7 +38,7 @@ and the writers stopped, and 4 to 41 ms while they saturate the same cores and s
 ## Failing over
 
 A paused or cut-off leader refuses nothing, and a write that a follower has forwarded to it is lost without a word.
-So attempts time out early (0.2, 0.2, 0.2, 0.3, 0.3, 0.8 s), go round the members, and carry etcd's `hasleader` header,
+So attempts time out early (0.2, 0.2, 0.2, 0.3, 0.3, 0.3, 0.5 s), go round the members, and carry etcd's `hasleader` header,
 with which a member in an election refuses at once. The longest time without a seal, for a writer that commits 50
 batches a second, over 8 failures of each kind:
 
@@ -108,3 +108,8 @@ for 58 writes and 40 reads a second. The two APIs took 0.07, with no function ab
 ## Not done
 
 No TLS or authentication towards etcd. Only etcd 3.4 was run.
+
+## Two tries after an election
+
+The last try used to begin at 1.2 s and wait 0.8. A write once failed beside a leader that was cut off, with "no answer in 0.3 s" for the try before.
+etcd's logs were not kept, so the cause is by reading: an election that ends after 0.9 s leaves one try, and one time in three that goes to the silent store. There is now another at 1.5 s.

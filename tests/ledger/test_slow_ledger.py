@@ -36,7 +36,7 @@ def status(etcd: Etcd):
 
 
 def test_an_answer_is_taken_though_it_is_slower_than_any_one_try_waits(monkeypatch):
-    answering_after(monkeypatch, lambda _: max(ATTEMPT_S) + 0.05)
+    answering_after(monkeypatch, lambda _: max(0.8, *ATTEMPT_S) + 0.05)
     assert status(Etcd(ADDRESSES, None)) in ADDRESSES
 
 
@@ -50,6 +50,21 @@ def test_a_request_that_is_never_answered_is_still_sent_again_to_every_store(mon
     """As are those that a follower passed to a leader which was then paused."""
     answering_after(monkeypatch, lambda number: 60 if number <= len(ADDRESSES) else ATTEMPT_S[0] / 10)
     assert status(Etcd(ADDRESSES, None)) in ADDRESSES
+
+
+@pytest.mark.parametrize("leader", ADDRESSES)
+def test_a_call_outlasts_an_election_that_takes_a_second_whichever_store_fell_silent(monkeypatch, leader):
+    """Until then a follower passes it to the old leader, and it is never answered."""
+    elected_at = time.monotonic() + 1.1
+
+    def call(member: Member, method: str, request, timeout_s: float):
+        if member.address == leader or time.monotonic() < elected_at:
+            time.sleep(timeout_s)
+            raise CallTimedOut("no answer")
+        return member.address
+
+    monkeypatch.setattr(Member, "call", call)
+    assert status(Etcd(ADDRESSES, None)) in {*ADDRESSES} - {leader}
 
 
 def test_the_reason_for_a_refusal_is_passed_on(monkeypatch):

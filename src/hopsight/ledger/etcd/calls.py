@@ -32,7 +32,8 @@ MAX_TXN_OPS = 128 - 2
 GIVE_UP_S = 2.0
 # A write that reached a paused leader is never refused, only unanswered, so the first waits are short.
 # Later ones are longer, so that stores that are merely slow are not sent it too often.
-ATTEMPT_S = (0.2, 0.2, 0.2, 0.3, 0.3, 0.8)
+# Two are sent after the longest election, since one of them may go to the silent store.
+ATTEMPT_S = (0.2, 0.2, 0.2, 0.3, 0.3, 0.3, 0.5)
 ELECTION_POLL_S = 0.025
 SILENT_S = 5.0  # then a connection is replaced: a proxy acknowledges what it is sent even if it has lost the far side
 LEASE_S = 2  # as long as a call is tried. etcd looks for expired leases twice a second
