@@ -503,3 +503,8 @@ These stay, since tests use them and what they accept is true: a listed cause at
 
 Someone who wrote none of them read each line that the tests lost since bd8357de. Two tests in `test_no_tunnels` demanded `healthy` of ToRs whose way up was untested, which was a wrong answer; they now demand `partial` of the same runs.
 A new case of `test_rate` had a guessed bound on its interval, failed by it, and now bounds the estimate. A new simulation in `test_no_tunnels` demanded that six first alerts be critical, which held only by luck; it now demands six pages in time, and `test_rack_loss` has the exact cases.
+
+## A bystander at the relay
+
+`test_a_cut_holds_bytes_back_and_loses_none` looked for a bystander's line as soon as another connection's had come, and nothing orders the two. It failed once so, and fails when the callee is made 50 ms slow to take up a call.
+It now waits a second for that line, and as long for its absence. Someone who did not write the change found it as strict. Neither version shows that a bystander gets through during the cut.

@@ -70,7 +70,7 @@ def test_a_cut_holds_bytes_back_and_loses_none(network, node):
     assert not callee.hears(b"%d" % count, within_s=0.5)
     relay.heal(node)
     assert callee.hears(b"%d" % (count + 60))
-    assert (b"bystander" in callee.heard) == (node == "caller")
+    assert callee.hears(b"bystander", within_s=1) == (node == "caller")  # its connection keeps no order with the other
     numbers = [int(line) for line in callee.heard if line.isdigit()]
     assert numbers == list(range(len(numbers)))
 
