@@ -35,7 +35,7 @@ from hopsight.topology.load import build_fabric
 from hopsight.wire.tap import ONLY_GRE, Tap
 from hopsight.wire.trains import Packets, TrainReceiver, TrainSender
 from hopsight.wire.uplinks import Uplink, UplinkSender
-from hopsight_lab.linux import namespaces
+from hopsight_lab.network import namespaces
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.network.model import Network
 from hopsight_lab.sim.agenda import Agenda

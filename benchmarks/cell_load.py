@@ -23,8 +23,8 @@ from hopsight.cli.warm_up import warm_up_localizer
 from hopsight.cluster.encoding import decode, encode
 from hopsight.cluster.messages import PROBER
 from hopsight.cluster.node import keep_freed_memory
-from hopsight.localizer.cell import site_of
-from hopsight.localizer.cell_peers import CellPeers
+from hopsight.localizer.cells.cell import site_of
+from hopsight.localizer.cells.cell_peers import CellPeers
 from hopsight.localizer.localizer import Localizer
 from hopsight.plan.site import Site
 from hopsight.prober.caps import FOLLOW_UP_S

@@ -18,7 +18,7 @@ import yaml
 
 from hopsight.base.config import localizer_name
 from hopsight.cluster.holders import machine_of
-from hopsight.localizer.placement import homes
+from hopsight.localizer.cells.placement import homes
 from hopsight.topology.cells import divide
 from hopsight.topology.graph import build_graph
 from hopsight.topology.load import build_fabric

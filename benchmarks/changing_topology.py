@@ -22,8 +22,8 @@ from hopsight.base.config import Promise
 from hopsight.cluster.node import keep_freed_memory
 from hopsight.cluster.versions import Versions
 from hopsight.ledger import differences
-from hopsight.localizer.cell import site_of
-from hopsight.localizer.seat import Seat
+from hopsight.localizer.cells.cell import site_of
+from hopsight.localizer.cells.seat import Seat
 from hopsight.localizer.watch import Watch
 from hopsight.plan.site import Site
 from hopsight.prober.prober import Prober

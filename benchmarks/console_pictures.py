@@ -20,16 +20,16 @@ from playwright.sync_api import sync_playwright
 from prometheus_client import CollectorRegistry, start_http_server
 
 from hopsight.api.repair.client import RepairClient
-from hopsight.api.repair.drain_schema import WorksRequest
-from hopsight.api.repair.schema import LabelRequest
-from hopsight.cli.sandbox import SMALL_FABRIC
+from hopsight.repair.drain_schema import WorksRequest
+from hopsight.repair.schema import LabelRequest
 from hopsight.topology.load import load_fabric
+from hopsight_lab.cli.sandbox import SMALL_FABRIC
 from hopsight_lab.cluster.local import Cluster
 from hopsight_lab.cluster.ports import Ports
 from hopsight_lab.network.exporter import Exporter
 from hopsight_lab.scenario.schema import parse_event
 
-Tools = runpy.run_path(str(Path(__file__).parents[1] / "tests/api/notify/conftest.py"))["Tools"]
+Tools = runpy.run_path(str(Path(__file__).parents[1] / "tests/notify/conftest.py"))["Tools"]
 
 FAULTS: list[dict[str, Any]] = [
     {"kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.004},

@@ -231,7 +231,7 @@ if __name__ == "__main__":
     if sys.argv.pop(1) == "report":
         report(Path(sys.argv[1]))
     else:
-        from hopsight.cli.sweep import app
+        from hopsight_lab.cli.sweep import app
 
         install()
         app()

@@ -17,7 +17,7 @@ from pathlib import Path
 
 import structlog
 
-from hopsight.cli.sandbox import on_topology
+from hopsight_lab.cli.sandbox import on_topology
 from hopsight_lab.scenario.fabric_file import FabricFile
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.findings import CAMPAIGN_CHECKS, findings_of

@@ -22,9 +22,9 @@ import grpc
 import psutil
 from pygnmi.spec.v080 import gnmi_pb2 as pb
 
-from hopsight.api.gnmi.feed import Feed
-from hopsight.api.gnmi.protocol import OPER, STATUS, path_of
 from hopsight.base.gnmi_settings import Gnmi
+from hopsight.repair.gnmi.feed import Feed
+from hopsight.repair.gnmi.protocol import OPER, STATUS, path_of
 from hopsight_lab.cluster.ports import Ports
 
 PORTS, LIFE_S, FLAPS_PER_S, ALERTS = 64, 2.0, 100, 50

@@ -21,7 +21,7 @@ from repair_load import STANDING_NOTICES, host_off, show, write_a_day
 
 from hopsight.api.client import Client
 from hopsight.api.repair.client import RepairClient
-from hopsight.api.repair.schema import LabelRequest
+from hopsight.repair.schema import LabelRequest
 
 PROGRAMS, EVERY_S, POLLS = 50, 5.0, 5
 JOB_SIZES = 8, 64, 256, 1024  # hosts; the largest are scattered over the fleet, and the others lie together

@@ -30,7 +30,7 @@ from hopsight_lab.cluster.local import Cluster
 from hopsight_lab.scenario.schema import ProcessFailure, Scenario
 
 ROOT = Path(__file__).parents[1]
-Tools = runpy.run_path(str(ROOT / "tests/api/notify/conftest.py"))["Tools"]
+Tools = runpy.run_path(str(ROOT / "tests/notify/conftest.py"))["Tools"]
 LIMIT_S, LIMIT_MB = 1.0, 1000
 OUTCOMES_FIRST_S = 10  # so that the readers' pages are full
 

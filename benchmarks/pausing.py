@@ -15,7 +15,7 @@ from tempfile import TemporaryDirectory
 
 import yaml
 
-from hopsight.api.schema import ProbingRequest
+from hopsight.status.schema import ProbingRequest
 from hopsight_lab.cluster.local import Cluster
 from hopsight_lab.drill.planned_work import insist
 from hopsight_lab.network.churn import Edit, edited

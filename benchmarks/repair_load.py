@@ -32,19 +32,19 @@ from playwright.sync_api import sync_playwright
 
 from hopsight.api.client import Client
 from hopsight.api.repair.client import RepairClient
-from hopsight.api.repair.drain_schema import EVIDENCE_S
-from hopsight.api.repair.happenings import of_notices
-from hopsight.api.repair.schema import LabelRequest
 from hopsight.base.records import Notice, Reason
 from hopsight.base.repairs import DelayReport
 from hopsight.ledger.etcd.calls import put
 from hopsight.ledger.repairs.happening import Happening
 from hopsight.ledger.repairs.stretch import SWITCH, Stretch
 from hopsight.ledger.repairs.timeline import KEPT_S, WIDTHS, key_of
+from hopsight.repair.drain_schema import EVIDENCE_S
+from hopsight.repair.happenings import of_notices
+from hopsight.repair.schema import LabelRequest
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.names import dotted
 
-Tools = runpy.run_path(str(Path(__file__).parents[1] / "tests/api/notify/conftest.py"))["Tools"]
+Tools = runpy.run_path(str(Path(__file__).parents[1] / "tests/notify/conftest.py"))["Tools"]
 
 STANDING_NOTICES, NOTICES_A_MINUTE, ALERTS_A_MINUTE = 3000, 30, 2
 TEAMS, JOBS, HOSTS, TIMES, PAGES, DAY_S = 20, 200, 1024, 10, 25, 86_400

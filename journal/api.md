@@ -50,7 +50,7 @@ The ledger refuses a view if another has come since that revision, and answers w
 one, with the newer of each node's counters. A view also says how long after seeing the revision it was made. So the API
 dates it from its own last read before that revision, plus that time, and a late view is known to be old even if no
 other came between. A node that has just started or woken is blind until a view is made after one of its reads.
-`tests/api/test_coverage.py` has the timelines.
+`tests/status/test_coverage.py` has the timelines.
 
 The refusal has a second use. After a full restart, a ToR that was eating replies at its host ports was healthy for a
 second (seed 793951): it had a notice and no alert, and the new localizer knew only the alerts. Now it keeps the doubts in the view

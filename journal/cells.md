@@ -30,7 +30,7 @@ After [the localizers were made cheaper](localizer-cost.md) it was 0.18 and 0.39
 A cell whose small fabric had under 2,000 switches, as the borders' has, had taken that for a fleet of one cell, and made its passes twice as often as the rest. That is mended in these figures.
 Reading evidence is 54% of the borders' time and 69% of a plane's, since each hears of the probes through every plane: about 25 MB a second. Only sending them less would reach 1.5.
 
-`tests/localizer/test_cell.py` counts a pod cell's work in fleets of 24 and 192 pods. Some work still grows with the fleet: a cell of spines has a link
+`tests/localizer/cells/test_cell.py` counts a pod cell's work in fleets of 24 and 192 pods. Some work still grows with the fleet: a cell of spines has a link
 to every pod, an analyzer folds every mirror's health, a prober opens a round for every rack, and every node sends heartbeats to every other.
 
 ## The drills on one machine

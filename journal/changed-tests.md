@@ -326,7 +326,7 @@ The same person read the audit's change for unconfirmed pages, below, and found 
 | `test_one_that_puts_off_everything…` | looser: it demands each switch's order, and no longer the ledger's. A new test demands the ledger's from a receiver that is busy now and then |
 | `test_refused_switch.py`, the event in an archive that is away | its own switch's next event must now wait |
 | `test_lost_pages.py` | waits for nine failed requests, where it waited for the event to be set aside |
-| `test_leaving.py`, and six files in `api/notify/` | their stand-ins for the ledger and the tracker have the new names. Scenarios and verdicts are unchanged |
+| `test_leaving.py`, and six files in `notify/` | their stand-ins for the ledger and the tracker have the new names. Scenarios and verdicts are unchanged |
 
 ## IPv6
 

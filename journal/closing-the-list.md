@@ -143,13 +143,13 @@ Each bug's file names its tests in full. Paths are under `tests/`, and `sim/` is
 | --- | --- | --- |
 | the release's "Wrong answers": [N938](bugs/N938.md), [N937](bugs/N937.md), [N918](bugs/N918.md), [N550](bugs/N550.md), [N773](bugs/N773.md), [N543](bugs/N543.md) | their tests. The others are under 3 and 5 | N918 is mended by saying less: a listed probe can still be another switch's |
 | [N902](bugs/N902.md), [N901](bugs/N901.md); [N835](bugs/N835.md) | `sim/test_off_across_a_restart.py`; `sim/test_cut_off_pod.py` | |
-| [N911](bugs/N911.md); [N915](bugs/N915.md); [N946](bugs/N946.md) | `sim/test_dead_since_the_backup.py`; `api/notify/test_kept_pages.py`; `sim/test_cut_off_in_a_gap.py` | |
-| 1. A fault that grows pages anew, and history keeps the worst: [U1](bugs/B-U1.md), [U8](bugs/B-U8.md) | `api/notify/test_growing_alerts.py`, `localizer/test_growth.py` | |
+| [N911](bugs/N911.md); [N915](bugs/N915.md); [N946](bugs/N946.md) | `sim/test_dead_since_the_backup.py`; `notify/test_kept_pages.py`; `sim/test_cut_off_in_a_gap.py` | |
+| 1. A fault that grows pages anew, and history keeps the worst: [U1](bugs/B-U1.md), [U8](bugs/B-U8.md) | `notify/test_growing_alerts.py`, `localizer/test_growth.py` | |
 | 1. Two cables are two: [U2](bugs/B-U2.md), with [U9](bugs/B-U9.md) and [U13](bugs/B-U13.md) | `sim/test_several_links.py` | |
 | 1. Events stay ordered | `alerts_ordered`, in every drill | |
 | 1. An api node's start: [F1](bugs/B-F1.md) | `api/test_old_alerts.py`; [with 108,000 events](alert-summaries.md) it takes 1.2 to 1.6 s | its first start on an earlier release's ledger took 13.8 s there; see [CHG3](bugs/CHG3.md) |
 | 1. Memory survives a restart: [F2](bugs/B-F2.md) | `sim/test_held_for_maintenance.py`. Its scenario on real processes was paged 1.3 s after the maintenance, with nothing false | that drill failed `outcomes_decided`: 1,925 lost probes were undecided, where 1,096 may be. Not traced |
-| 1. [F3](bugs/B-F3.md); [F4](bugs/B-F4.md) | `topology/test_reload.py`; `api/notify/test_awkward_receivers.py`; [their cases](#the-reported-cases) | |
+| 1. [F3](bugs/B-F3.md); [F4](bugs/B-F4.md) | `topology/test_reload.py`; `notify/test_awkward_receivers.py`; [their cases](#the-reported-cases) | |
 | 2. Ten rules, and rule 1's miss listed | [exit-rules.md](exit-rules.md), [N947](bugs/N947.md); on real processes, the drill below | |
 | 3. The same bytes: [N200](bugs/N200.md), [N115](bugs/N115.md), [N559](bugs/N559.md), [L19](bugs/L19.md), [W2](bugs/W2.md), [N872](bugs/N872.md) | `sim/test_same_packets.py` and their tests, [checked by someone else](#replaced-tests-checked-by-someone-who-did-not-write-them) | |
 | 3. [N943](bugs/N943.md) | `topology/test_leaving.py`, likewise | |

@@ -30,7 +30,7 @@ At `a1d2b46b`, 30 runs of [TRU13](bugs/TRU13.md) with sprayed packets, and 30 of
 | an unlisted switch ([N423](bugs/N423.md), [ALR5](bugs/ALR5.md)) | compare what passes with what listed neighbours copy | a threshold on each mirror's share |
 
 The older rules for echoes, in `located.py` and `controls.py`, were kept: they also cover several missing copies in a row, and taking them out was not measured.
-`localizer/far_ends.py` stays too. It is no doubt about evidence: a ToR's loss and that of all its leaves' ports give the same packets, and it says who waits for maintenance.
+`localizer/alerts/far_ends.py` stays too. It is no doubt about evidence: a ToR's loss and that of all its leaves' ports give the same packets, and it says who waits for maintenance.
 
 ## A large fleet's rules
 

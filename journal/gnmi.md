@@ -67,4 +67,4 @@ The campaign had found none of these, and all are mended.
 `benchmarks/gnmi_nights.py` ran 38 nights on unused seeds, after the first five of those mends. It gave 34 `safe` drains and 13 passes that rested on gNMI, 9 held pages, 7 pages with one cause, and 10 named members.
 One of those was judged false: in `84813012` a switch that had been frozen for 27 s told of the errors that its cable had had meanwhile. It was the alert's own cable, and nothing can date such errors, so the check now allows for that.
 
-`tests/api/gnmi/test_drill.py` does it on real processes with a real Alertmanager, in 95 s. `grpcurl` with the real `gnmi.proto`, and pygnmi's client, both read the lab's server.
+`tests/repair/gnmi/test_drill.py` does it on real processes with a real Alertmanager, in 95 s. `grpcurl` with the real `gnmi.proto`, and pygnmi's client, both read the lab's server.

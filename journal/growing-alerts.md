@@ -2,7 +2,7 @@
 
 A switch still has one alert, which lists each of its bad links as a part.
 An update that makes it graver has the next `page` number, is a new incident at the pager, and voids the acknowledgement.
-One function decides what is graver (`localizer/growth.py`), and every reader goes by its answer.
+One function decides what is graver (`localizer/alerts/growth.py`), and every reader goes by its answer.
 
 This entry was written afterwards, from the code, its tests and its commits. The options that were not chosen were reasoned, not built.
 

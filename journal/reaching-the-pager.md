@@ -2,7 +2,7 @@
 
 An api node that cannot connect to an Alertmanager makes the same calls through another api node.
 A page that ended while a lone Alertmanager was down is opened there again for 5 s, so that the all-clear is passed on.
-Both are in `api/notify/`: `relay.py` and `alertmanager.py`.
+Both are in `notify/`: `relay.py` and `alertmanager.py`.
 
 ## One node has the ledger, and the other has Alertmanager
 

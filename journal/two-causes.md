@@ -25,7 +25,7 @@ For switches that cannot be told apart:
 | A page for each | a pod that loses its power would send dozens |
 | A new kind of record, for a group | every receiver, the acknowledgements and the order of events go by switch |
 | File it under one switch, and let a trial follow it | the trial would take that switch for the dead one, and its fault would explain away the other's losses |
-| **File it under one switch, with no trial** | chosen: `localizer/groups.py` closes it itself |
+| **File it under one switch, with no trial** | chosen: `localizer/alerts/groups.py` closes it itself |
 
 Those four were reasoned, and only the last was built.
 

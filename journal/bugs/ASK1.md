@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_parts.py::test_an_alert_for_another_port_does_not_hide_that_a_switch_is_not_healthy`
+- **Test:** `tests/repair/test_parts.py::test_an_alert_for_another_port_does_not_hide_that_a_switch_is_not_healthy`
 - **Found by:** an independent test of the clients, on real processes
 
 **How it showed.** As [CLI10](CLI10.md), but one server's port of that ToR had an alert too.

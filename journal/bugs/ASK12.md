@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_servers_ports.py::test_a_page_stays_held_back_once_its_link_has_left_the_topology`
+- **Test:** `tests/repair/test_servers_ports.py::test_a_page_stays_held_back_once_its_link_has_left_the_topology`
 
 **How it showed.** An independent record of clients' requests. The link was still in maintenance.
 

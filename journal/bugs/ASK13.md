@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_ending.py::test_a_term_ends_all_that_it_names_in_the_topology_or_out_of_it`
+- **Test:** `tests/repair/test_ending.py::test_a_term_ends_all_that_it_names_in_the_topology_or_out_of_it`
 
 **How it showed.** An independent record of clients' requests, on real processes. The end was confirmed while a leaf was being replaced. The leaf came back, dropped 2%, and was still in maintenance.
 

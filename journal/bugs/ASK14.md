@@ -8,4 +8,4 @@
 
 **Cause.** The localizer and the API took any part without a peer for the whole switch.
 
-**Fix.** A chip stands for its links, as it did in `drain-check`. One with an uplink still affects all below its switch. So does any chip of a switch with servers above the racks, whose ports' chips are not kept. `tests/api/repair/test_servers_ports.py` has the API's half.
+**Fix.** A chip stands for its links, as it did in `drain-check`. One with an uplink still affects all below its switch. So does any chip of a switch with servers above the racks, whose ports' chips are not kept. `tests/repair/test_servers_ports.py` has the API's half.

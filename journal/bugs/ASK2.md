@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_two_ports.py::test_the_maintenance_of_one_holds_back_no_page_for_the_other`
+- **Test:** `tests/repair/test_two_ports.py::test_the_maintenance_of_one_holds_back_no_page_for_the_other`
 - **Found by:** an independent test of the clients, on real processes
 
 **How it showed.** A server had two NICs, not bonded, on one ToR. One port was in maintenance, and 5% loss on the other was not paged. `verify` failed the sound port, and its drain was said to cut the server off.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_repair_desk.py::test_a_verification_that_has_counted_probes_answers_no_later_question`
+- **Test:** `tests/notify/test_repair_desk.py::test_a_verification_that_has_counted_probes_answers_no_later_question`
 
 **How it showed.** An independent record of clients' requests. A link was shut 0.3 s before the request, and passed 3 s later.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_servers_ports.py::test_a_bond_to_one_tor_never_passes`
+- **Test:** `tests/repair/test_servers_ports.py::test_a_bond_to_one_tor_never_passes`
 
 **How it showed.** An independent record of clients' requests. No probe had shown that the changed cable was used.
 

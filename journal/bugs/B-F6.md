@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_a_localizer_that_takes_over_a_black_hole_takes_it_back_only_after_repeats_of_its_own`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_a_localizer_that_takes_over_a_black_hole_takes_it_back_only_after_repeats_of_its_own`
 - **Found by:** drills with failing nodes
 
 **How it showed.** Once, on real processes, 20 s after the change. That run was not traced, so the cause below is the likely one.

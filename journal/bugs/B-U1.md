@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_growing_alerts.py::test_a_dead_switch_pages_within_10_s_though_one_of_its_cables_was_acknowledged`
+- **Test:** `tests/notify/test_growing_alerts.py::test_a_dead_switch_pages_within_10_s_though_one_of_its_cables_was_acknowledged`
 - **Found by:** a trial as a new user
 
 **How it showed.** One server's cable had an acknowledged alert. Its switch then died for 60 s. The pager got nothing, and the alert stayed acknowledged.

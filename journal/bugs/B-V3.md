@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_black_holes.py::test_random_loss_that_shows_in_the_surviving_repeats_is_no_black_hole_however_many_others_die`, `tests/localizer/test_rise_to_critical.py::test_a_recount_does_not_average_a_faults_last_losses_with_the_strays_after_its_end`
+- **Test:** `tests/localizer/test_black_holes.py::test_random_loss_that_shows_in_the_surviving_repeats_is_no_black_hole_however_many_others_die`, `tests/localizer/alerts/test_rise_to_critical.py::test_a_recount_does_not_average_a_faults_last_losses_with_the_strays_after_its_end`
 - **Found by:** a sweep of new seeds
 
 | what was said | cause | fix |

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_two_ports.py::test_the_maintenance_of_the_whole_server_is_stored_as_the_last_release_reads_it`
+- **Test:** `tests/repair/test_two_ports.py::test_the_maintenance_of_the_whole_server_is_stored_as_the_last_release_reads_it`
 - **Found by:** an independent attempt to break the fix of [ASK2](ASK2.md), on real processes
 
 **Cause.** That fix stored a record for each port, which such a node does not know.

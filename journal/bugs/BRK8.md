@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_between.py::test_an_alert_that_was_mitigated_before_any_node_saw_it_keeps_the_time_of_its_loss`
+- **Test:** `tests/repair/test_between.py::test_an_alert_that_was_mitigated_before_any_node_saw_it_keeps_the_time_of_its_loss`
 - **Found by:** an independent attempt to break the fix of [ASK6](ASK6.md), on real processes
 
 **Cause.** That fix took the time before a mitigation to be filed already.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_clustered_peers.py::test_a_page_does_not_come_again_after_its_all_clear`, `tests/api/notify/test_clustered_peers.py::test_nor_if_every_api_node_stops_before_the_first_peer_has_its_end`
+- **Test:** `tests/notify/test_clustered_peers.py::test_a_page_does_not_come_again_after_its_all_clear`, `tests/notify/test_clustered_peers.py::test_nor_if_every_api_node_stops_before_the_first_peer_has_its_end`
 - **Found by:** an independent attempt to break the fix of [PAGE1](PAGE1.md)
 
 **How it showed.** The pager got firing, resolved, firing and resolved. A later test of the clients saw that for 27 of 34 pages.
@@ -10,7 +10,7 @@
 **Cause.** The second peer takes its copy of a group, waits 15 s, and only then reads the shared log. If the first has sent the all-clear meanwhile, the old copy looks like news.
 With the shipped `group_interval` of 1 s, it is always in such a wait.
 
-**Fix.** An api node reads each peer's turn from its status. It tells the last of an end at once, and each earlier one a wait later (`api/notify/all_clears.py`). They then all come to the end together. Each of the earlier ones is told at once, in the page's summary, that it is over.
+**Fix.** An api node reads each peer's turn from its status. It tells the last of an end at once, and each earlier one a wait later (`notify/all_clears.py`). They then all come to the end together. Each of the earlier ones is told at once, in the page's summary, that it is over.
 
 | option | result |
 | --- | --- |

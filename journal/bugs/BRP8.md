@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/api/repair/test_warnings.py::test_a_shut_link_of_a_switch_without_a_mirror_is_resolved_though_no_traffic_is_seen`
+- **Test:** `tests/repair/test_warnings.py::test_a_shut_link_of_a_switch_without_a_mirror_is_resolved_though_no_traffic_is_seen`
 - **Found by:** an independent attempt to break a fix
 
 **How it showed.** The link came back and its notice went, but the warning was renewed without end.

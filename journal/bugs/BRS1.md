@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_verdicts.py::test_a_switch_whose_servers_get_no_probes_passes_only_while_it_is_healthy`
+- **Test:** `tests/repair/test_verdicts.py::test_a_switch_whose_servers_get_no_probes_passes_only_while_it_is_healthy`
 
 **How it showed.** An independent attempt to break the fixes of SAFE1 to SAFE8 found it, on real processes. The ToR had a `last_hop_loss` notice, and the answer had no word of the ports.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_wirings.py::test_a_leaf_that_no_probe_reaches_may_still_be_a_racks_way_out`
+- **Test:** `tests/repair/test_wirings.py::test_a_leaf_that_no_probe_reaches_may_still_be_a_racks_way_out`
 
 **How it showed.** An independent attempt to break the fixes of SAFE1 to SAFE8 found it, on real processes. The leaf's link to the prober's ToR was shut, so it read `out_of_service`.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_simulated.py::test_a_leaf_that_is_back_without_its_mirror_and_ip_in_ip_is_not_mitigated`, `tests/api/repair/test_parts.py::test_a_leaf_that_seems_off_is_in_use_if_its_racks_answer_and_have_no_other`
+- **Test:** `tests/repair/test_simulated.py::test_a_leaf_that_is_back_without_its_mirror_and_ip_in_ip_is_not_mitigated`, `tests/repair/test_parts.py::test_a_leaf_that_seems_off_is_in_use_if_its_racks_answer_and_have_no_other`
 
 **How it showed.** An independent attempt to break the fixes of SAFE1 to SAFE8 found it, on real processes. A lossy leaf was switched off, and came back without hopsight's configuration.
 It read mitigated while it dropped 2%, and was safe to drain as its pod's only leaf.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_verdicts.py::test_a_links_pass_does_not_cover_east_west_traffic`
+- **Test:** `tests/repair/test_verdicts.py::test_a_links_pass_does_not_cover_east_west_traffic`
 
 **How it showed.** An independent attempt to break the fix of SAFE7 found it, on real processes. The link dropped 5% of such packets, and its leaf had an open alert for them.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/api/notify/test_lost_pages.py::test_the_shipped_prometheus_sends_its_alerts_somewhere`, `tests/api/notify/test_lost_pages.py::test_one_stale_api_node_does_not_silence_the_rules_on_coverage`
+- **Test:** `tests/notify/test_lost_pages.py::test_the_shipped_prometheus_sends_its_alerts_somewhere`, `tests/notify/test_lost_pages.py::test_one_stale_api_node_does_not_silence_the_rules_on_coverage`
 
 **How it showed.** `HopsightDown` went nowhere. And one stale api node silenced the three rules on coverage.
 

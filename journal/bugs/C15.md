@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/api/notify/test_endless_answers.py::test_receivers_whose_headers_never_end_are_said_to_be_failing`
+- **Test:** `tests/notify/test_endless_answers.py::test_receivers_whose_headers_never_end_are_said_to_be_failing`
 
 **How it showed.** A webhook or an Alertmanager that sends a byte of its headers each second held the thread that delivers to it,
 and `status` had no trouble. A body that trickles had been mended before.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/notify/test_lost_pages.py::test_an_alert_that_the_ledger_has_lost_is_resolved_so_that_the_next_one_pages`
+- **Test:** `tests/notify/test_lost_pages.py::test_an_alert_that_the_ledger_has_lost_is_resolved_so_that_the_next_one_pages`
 
 **How it showed.** Alertmanager kept the lost alert firing for a day, so a new one on that switch was no news to it. On a real
 cluster the second fault was alerted, and no page came.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/api/notify/test_monitoring.py::test_promtool_accepts_the_rules_and_they_fire_when_they_should`
+- **Test:** `tests/notify/test_monitoring.py::test_promtool_accepts_the_rules_and_they_fire_when_they_should`
 
 **How it showed.** By reading the rules: none used `hopsight_stale` or `inference_errors`.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/notify/test_lost_pages.py::test_one_500_from_a_receiver_that_is_coming_back_loses_no_event`
+- **Test:** `tests/notify/test_lost_pages.py::test_one_500_from_a_receiver_that_is_coming_back_loses_no_event`
 
 **How it showed.** The receiver never got `alert.firing`, if the same switch had a next event.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_after_a_loss.py::test_after_a_restore_every_reader_writer_and_receiver_is_told`
+- **Test:** `tests/notify/test_after_a_loss.py::test_after_a_restore_every_reader_writer_and_receiver_is_told`
 
 **How it showed.** Two different faults both came as `alert.firing` with `seq` 1, and the lost alert was never resolved.
 

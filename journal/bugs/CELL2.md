@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_shown_details.py::test_replies_that_a_dead_spine_took_are_not_put_on_their_tor_once_it_is_mended`
+- **Test:** `tests/localizer/alerts/test_shown_details.py::test_replies_that_a_dead_spine_took_are_not_put_on_their_tor_once_it_is_mended`
 
 **How it showed.** `tor-0-2` was paged at 33.6 s for 3.5% loss, while hosts were overloaded or silent. The wire bore out none of the alert's three probes.
 With one cell the same seed had no false alert.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_shown_details.py::test_one_class_is_not_named_while_the_baseline_loses_the_other_too`
+- **Test:** `tests/localizer/alerts/test_shown_details.py::test_one_class_is_not_named_while_the_baseline_loses_the_other_too`
 
 **How it showed.** In `larkfield-production` with seed 6104, on nine machines and with 11 probers, `tor-101-8` lost 1% on the way down from 104.5 s.
 Its page, at 108.9 s, said that the loss was in the class `default` alone, and `alert_details_true` failed. The switch was right.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_a_fault_that_was_proved_just_as_its_mirror_went_dark_is_paged_once_that_is_back`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_a_fault_that_was_proved_just_as_its_mirror_went_dark_is_paged_once_that_is_back`
 
 **How it showed.** `benchmarks/cell_owners.py` on `larkfield-production` with seed 9894, on two commits. `tor-51-18` dropped 0.1% with its copies from 83.5 s, and an analyzer was paused at 86.4 s.
 Its trial had over 20 losses by then, and no page ever came.

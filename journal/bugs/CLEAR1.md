@@ -17,4 +17,4 @@ The test now makes the spine name the link. In 60 pods with cells, 4 of 4 simula
 
 **What is left.** If a ToR names its uplink and then loses as a whole, the link is only in `parts`. A reader of the event's own fields alone then no longer sees the leaf.
 
-The summary did not name it either, if the ToR's own part listed two causes. It now has every part (`tests/api/test_wording.py`).
+The summary did not name it either, if the ToR's own part listed two causes. It now has every part (`tests/status/test_wording.py`).

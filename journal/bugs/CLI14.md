@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_distinct_pages.py::test_a_link_that_was_mended_in_its_maintenance_is_paged_afterwards_only_if_it_loses_again`
+- **Test:** `tests/notify/test_distinct_pages.py::test_a_link_that_was_mended_in_its_maintenance_is_paged_afterwards_only_if_it_loses_again`
 - **Found by:** an independent test of the clients, on real processes
 
 **How it showed.** A link lost packets for 6 s while it was worked on, and passed `verify`. Its maintenance was ended 23 s after the loss, and a critical page followed.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_verdicts.py::test_a_switch_does_not_pass_while_probes_go_round_loss_that_maintenance_keeps_unalerted`
+- **Test:** `tests/repair/test_verdicts.py::test_a_switch_does_not_pass_while_probes_go_round_loss_that_maintenance_keeps_unalerted`
 
 **How it showed.** An independent record of clients' requests found it, on real processes. The leaf dropped 5%, and was listed as losing probes. Its east-west leg lost 0 of 64,640.
 

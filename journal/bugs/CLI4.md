@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_wirings.py::test_a_way_round_by_the_top_switches_is_not_relied_on_between_two_pods`
+- **Test:** `tests/repair/test_wirings.py::test_a_way_round_by_the_top_switches_is_not_relied_on_between_two_pods`
 
 **How it showed.** An independent record of clients' requests found it, on real processes. `leaf-0-0` and `leaf-1-1` were both reserved, which left their pods no common spine.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_clocks.py::test_nothing_is_clear_that_was_recorded_by_a_clock_which_few_others_share`
+- **Test:** `tests/repair/test_clocks.py::test_nothing_is_clear_that_was_recorded_by_a_clock_which_few_others_share`
 
 **How it showed.** An independent record of clients' requests found it, on real processes. One api node was 60 s ahead, and the other was down while a ToR dropped 5%. Both then called that time `clear`.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_clocks.py::test_an_alert_is_kept_at_the_time_it_came_whatever_its_writers_clock`, `tests/api/repair/test_clocks.py::test_a_node_that_restarts_does_not_file_an_ended_alert_again`
+- **Test:** `tests/repair/test_clocks.py::test_an_alert_is_kept_at_the_time_it_came_whatever_its_writers_clock`, `tests/repair/test_clocks.py::test_a_node_that_restarts_does_not_file_an_ended_alert_again`
 
 **How it showed.** An independent record of clients' requests found it, on real processes. With the analyzers' machines 120 s ahead, the timeline lacked an open alert, and `between --since 15s` knew of no fault.
 

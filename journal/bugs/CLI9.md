@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_parts.py::test_the_port_of_a_server_that_is_probed_less_is_not_relied_on`
+- **Test:** `tests/repair/test_parts.py::test_the_port_of_a_server_that_is_probed_less_is_not_relied_on`
 
 **How it showed.** An independent test of drains found it on real processes. That port dropped 5%, and the drain of the server's other one was `safe`.
 

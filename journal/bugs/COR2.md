@@ -8,6 +8,6 @@
 
 **Cause.** Maintenance at the far end held back only a proof of one link. Loss on every link of a side is proved as the whole switch's.
 
-**Fix.** A whole switch's page also waits while every link in use, on the side where the copies end, leads to a switch in maintenance (`localizer/far_ends.py`).
+**Fix.** A whole switch's page also waits while every link in use, on the side where the copies end, leads to a switch in maintenance (`localizer/alerts/far_ends.py`).
 
 **Cost.** A ToR's own loss there gives the same packets, so it too is paged only when one of those leaves is back. The ToR is not healthy meanwhile.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_a_rate_that_a_second_count_has_borne_out_is_not_cut_by_a_few_slow_losses`, and the one before it
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_a_rate_that_a_second_count_has_borne_out_is_not_cut_by_a_few_slow_losses`, and the one before it
 - **Found by:** a sweep of simulated campaigns
 
 **How it showed.** In `production:61000019` a page for 0.086% was updated to 0.024%, for a fault of 0.1%. `real-gear:61000005` was alike. Within the second before, a proof from over 20 losses had found 0.07%.

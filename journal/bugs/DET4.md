@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_a_kind_whose_evidence_is_at_the_bar_does_not_go_to_and_fro`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_a_kind_whose_evidence_is_at_the_bar_does_not_go_to_and_fro`
 - **Found by:** a replay of `production:61000006` with [the tested details](../tested-details.md)
 
 **How it showed.** A ToR's black hole of 30%, above hosts that police their replies, went between `loss` and `blackhole` twice a second.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_repair_desk.py::test_a_forced_maintenance_does_not_call_a_drain_safe_beside_a_link_just_shut`
+- **Test:** `tests/notify/test_repair_desk.py::test_a_forced_maintenance_does_not_call_a_drain_safe_beside_a_link_just_shut`
 
 **How it showed.** By reading, after the fix of [SAFE2](SAFE2.md).
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** other
-- **Test:** `tests/api/repair/test_wirings.py::test_a_wiring_that_was_asked_about_is_freed_without_waiting_for_a_collection`
+- **Test:** `tests/repair/test_wirings.py::test_a_wiring_that_was_asked_about_is_freed_without_waiting_for_a_collection`
 - **Found by:** [an independent record of one hour](../hours-record.md#memory-and-disk)
 
 **How it showed.** With 857 alerts and 481 changes of topology, the api node that was not restarted grew steadily from 642 MB to 980 MB. The analyzer's growth had nearly stopped, at 1,700 MB.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/topology/test_containerlab.py::test_a_server_that_runs_a_routers_image_is_not_taken_for_a_spine`, `tests/api/repair/test_host_names.py`
+- **Test:** `tests/topology/test_containerlab.py::test_a_server_that_runs_a_routers_image_is_not_taken_for_a_spine`, `tests/repair/test_host_names.py`
 
 **How it showed.** Two servers that speak BGP to two leaves became spines, the prober went on a leaf, and `check` said valid. In a hostfile `2001:db8:2::1` was read as one slot of `2001:db8:2:`.
 

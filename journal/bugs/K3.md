@@ -9,7 +9,7 @@
 
 **Cause.** A decider heard of no loss whose path had a new switch, so all its rates were wrong, and it was allowed no alert at all. Its successor was misled by the next change.
 
-**Fix.** A loss that only passed a new switch now counts (`cluster/new_hops.py`), though no alert lists it. Only the switches beside many new spines are held, and only their cells hurry. A hold of over 7 s makes the cell blind, which pages (`localizer/holds.py`).
+**Fix.** A loss that only passed a new switch now counts (`cluster/new_hops.py`), though no alert lists it. Only the switches beside many new spines are held, and only their cells hurry. A hold of over 7 s makes the cell blind, which pages (`localizer/cells/holds.py`).
 
 Two tries failed. Leaving a loopback's new hop unnamed raised an exception, since links are judged by whole routes. Keeping only the routed losses put a ToR's loss on one link in three runs.
 So on a loopback's path a switch with the same neighbours stands in, but not just before the last copy, where its link would be blamed.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_distinct_pages.py::test_the_ledgers_order_and_no_clock_tells_whether_an_alert_came_before_its_links_maintenance`
+- **Test:** `tests/notify/test_distinct_pages.py::test_the_ledgers_order_and_no_clock_tells_whether_an_alert_came_before_its_links_maintenance`
 - **Found by:** a review of the uses of wall clocks
 
 **How it showed.** An alert from before its link's maintenance was held back, if its localizer's clock was ahead. A restarted Alertmanager did not get the all-clear of a localizer that was five minutes behind.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_refused_switch.py`
+- **Test:** `tests/notify/test_refused_switch.py`
 - **Found by:** a reading of the known issues against the promises
 
 **How it showed.** An event that got 500 held all others for 30 s to ten minutes. With 300 of them another switch's page waited two minutes, and from 10,000 on nothing new was sent.

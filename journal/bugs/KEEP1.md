@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/repair/test_ending_at_a_node.py::test_the_other_ports_of_a_server_stay_in_maintenance_when_one_leaves_it`
+- **Test:** `tests/repair/test_ending_at_a_node.py::test_the_other_ports_of_a_server_stay_in_maintenance_when_one_leaves_it`
 - **Found by:** a reading of the code, confirmed with a real etcd
 
 **How it showed.** A server with three ports was put in maintenance, and one port's was ended. No maintenance was left.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/api/repair/test_ending_at_a_node.py::test_one_request_ends_what_many_have_begun`
+- **Test:** `tests/repair/test_ending_at_a_node.py::test_one_request_ends_what_many_have_begun`
 - **Found by:** a reading of the code, confirmed with a real etcd
 
 **Cause.** A request starts at most 1,000 parts, but a pattern may end what many have started. etcd allows 128 operations, less those of the enclosing transaction, so 28 groups of 100 were refused. Nothing was ended.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_the_rise_is_written_though_an_acknowledgement_gets_there_first`, `tests/localizer/test_rise_to_critical.py::test_a_localizer_that_takes_over_a_warning_goes_on_to_settle_its_severity`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_the_rise_is_written_though_an_acknowledgement_gets_there_first`, `tests/localizer/alerts/test_rise_to_critical.py::test_a_localizer_that_takes_over_a_warning_goes_on_to_settle_its_severity`
 
 **How it showed.** The alert never rose to `critical`. It hit 4 faults in one audit. A takeover by another localizer did the same.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/notify/test_repair_desk.py::test_an_import_that_cannot_match_a_name_takes_no_label_away`, `tests/api/repair/test_host_names.py`, `tests/cli/test_label_tables.py`
+- **Test:** `tests/notify/test_repair_desk.py::test_an_import_that_cannot_match_a_name_takes_no_label_away`, `tests/repair/test_host_names.py`, `tests/cli/test_label_tables.py`
 
 **How it showed.** An export had two of three hosts with their domain. Their teams' labels were removed. A name with a tab was dropped without a word, and `VISION` and `vision` became two teams.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_a_lossy_switch_is_not_called_down_between_two_rounds_of_the_census`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_a_lossy_switch_is_not_called_down_between_two_rounds_of_the_census`
 
 **How it showed.** In that seed, once the other fixes for loud faults were in.
 

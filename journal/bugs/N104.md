@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_after_a_loss.py::test_a_receiver_that_knows_only_alerts_gets_them_after_an_outage`
+- **Test:** `tests/notify/test_after_a_loss.py::test_a_receiver_that_knows_only_alerts_gets_them_after_an_outage`
 
 **How it showed.** A receiver answered 404 or 500 to `ledger.recovered`, as one that looks for `data.switch` may. The next alert had not come 25 s later.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_stray_losses_from_before_a_fault_are_not_listed_where_it_has_plenty_of_its_own`; `hopsight sweep replay production:3700017` showed it on 777bcf0
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_stray_losses_from_before_a_fault_are_not_listed_where_it_has_plenty_of_its_own`; `hopsight sweep replay production:3700017` showed it on 777bcf0
 - **Found by:** running the seeds of [N5](N5.md) again
 
 **How it showed.** `spine-2-0` was rightly paged 0.3 s after it began to eat 0.1% on the way up. But the wire bore out only one of the three probes

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_a_warning_that_is_about_to_page_is_not_said_again_for_a_new_kind`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_a_warning_that_is_about_to_page_is_not_said_again_for_a_new_kind`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:3700011` a ToR black-holes 0.1% of flows from 42 s. A `warning` fired at 51.1 s, was updated to a `warning` of the kind

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_a_drop_inside_a_switch_is_proved_for_its_link_while_the_far_end_has_no_other_probes`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_a_drop_inside_a_switch_is_proved_for_its_link_while_the_far_end_has_no_other_probes`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:3700021` a spine drops 0.12% of what leaves for one leaf. The link fitted from 6 s, and waited. A later count of a few losses gave a

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_the_rate_leaves_out_the_losses_that_are_as_likely_the_hosts`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_the_rate_leaves_out_the_losses_that_are_as_likely_the_hosts`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:3700022` a ToR that eats 0.1% was paged for 0.404%, and the alert stayed so. This was part of [N4](N4.md).

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_a_loud_black_hole_is_one_though_most_of_the_repeats_are_of_other_losses`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_a_loud_black_hole_is_one_though_most_of_the_repeats_are_of_other_losses`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `loud:3700000` a ToR black-holes 6.5% of flows. Its alert said `blackhole` for 40 ms, and then `loss` for good. This was part of [N4](N4.md).

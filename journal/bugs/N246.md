@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_a_chip_is_not_taken_back_by_proofs_that_only_lean_towards_it`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_a_chip_is_not_taken_back_by_proofs_that_only_lean_towards_it`
 - **Found by:** a tester of node failures, on real processes
 
 **How it showed.** A spine's chip lost 1% above stalled hosts. Its alert was updated 2 to 11 times in 80 s, and lacked the chip for up to 4 s at a time.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_total_loss_does_not_go_to_and_fro_between_two_true_kinds`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_total_loss_does_not_go_to_and_fro_between_two_true_kinds`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:4300005` a leaf eats all of one class on its way down. Its alert was updated 13 times in 2 s.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_late_news_of_old_probes_does_not_make_a_switch_seem_silent`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_late_news_of_old_probes_does_not_make_a_switch_seem_silent`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** The leaf of [N250](N250.md) was then called `down`, though it passed another class all along.

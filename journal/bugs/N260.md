@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_a_rate_that_was_far_too_high_is_put_right_in_ten_seconds`, `tests/localizer/test_rise_to_critical.py::test_nor_is_the_background_that_follows_it`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_a_rate_that_was_far_too_high_is_put_right_in_ten_seconds`, `tests/localizer/alerts/test_rise_to_critical.py::test_nor_is_the_background_that_follows_it`
 - **Found by:** a run of `larkfield` for [X13](X13.md)
 
 **How it showed.** `alerts_precise` failed for one of 184 alerts, for 0.1% on tor-140-30, at 12,000 switches on a full machine. The record was not kept, so it is not certain that
@@ -21,4 +21,4 @@ Now such a page's rate is also measured between its latest six losses (`localize
 are right in 10 s, most in 4 to 7 s. The test's case for that failed without it.
 
 At first that could write the same rate again in every pass, where most of the losses lay in the longest step. The new rate itself must now be 2.5 times lower, and no loss is used twice
-(`tests/localizer/test_rise_to_critical.py::test_a_recount_gives_only_a_rate_that_is_that_much_lower_and_only_once`).
+(`tests/localizer/alerts/test_rise_to_critical.py::test_a_recount_gives_only_a_rate_that_is_that_much_lower_and_only_once`).

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_explained_alert.py::test_a_link_that_is_proved_from_both_ends_in_one_pass_pages_once`, `tests/ledger/test_late_writes.py::test_two_localizers_cannot_page_one_link_from_both_ends`
+- **Test:** `tests/localizer/alerts/test_explained_alert.py::test_a_link_that_is_proved_from_both_ends_in_one_pass_pages_once`, `tests/ledger/test_late_writes.py::test_two_localizers_cannot_page_one_link_from_both_ends`
 - **Found by:** a tester of the operator's tools, and a tester of the core
 
 **How it showed.** Three times on real processes, on busy cores; twice two localizers wrote. Both alerts stayed open.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_restarted_peer.py::test_a_peer_that_has_forgotten_the_heartbeat_is_given_time_to_hear_it_again`
+- **Test:** `tests/notify/test_restarted_peer.py::test_a_peer_that_has_forgotten_the_heartbeat_is_given_time_to_hear_it_again`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** Five restarts of a real Alertmanager gave five pages, though the other api node saw all along.

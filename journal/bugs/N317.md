@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_restarted_peer.py::test_the_wait_counts_from_when_the_node_last_saw_and_not_from_its_last_heartbeat`
+- **Test:** `tests/notify/test_restarted_peer.py::test_the_wait_counts_from_when_the_node_last_saw_and_not_from_its_last_heartbeat`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** With all probers paused for 9 to 11 s, a real Alertmanager was paged 8.0 to 8.8 s after a node had last seen.

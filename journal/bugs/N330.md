@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/test_coverage_at_once.py::test_a_switch_is_not_healthy_once_its_maintenance_is_confirmed`
+- **Test:** `tests/status/test_coverage_at_once.py::test_a_switch_is_not_healthy_once_its_maintenance_is_confirmed`
 - **Found by:** the check of the promises from outside
 
 **How it showed.** In every run of the audit that starts maintenance, once its rule for P25 no longer allowed 3 s of grace.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/test_coverage_at_once.py::test_a_switch_is_faulty_at_a_node_that_has_just_woken_once_a_reader_has_its_alert`
+- **Test:** `tests/status/test_coverage_at_once.py::test_a_switch_is_faulty_at_a_node_that_has_just_woken_once_a_reader_has_its_alert`
 - **Found by:** the check of the promises from outside
 
 **How it showed.** In the audit's run `singles`, once its rule for P26 no longer allowed 3 s of grace: both nodes left a switch out, just after the stores' leader was killed.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/api/notify/test_restarted_peer.py::test_a_node_that_was_cut_off_earlier_waits_from_when_the_other_last_saw`, `::test_the_page_goes_out_on_time_though_each_step_waits_for_the_ledger`
+- **Test:** `tests/notify/test_restarted_peer.py::test_a_node_that_was_cut_off_earlier_waits_from_when_the_other_last_saw`, `::test_the_page_goes_out_on_time_though_each_step_waits_for_the_ledger`
 - **Found by:** the check of the promises from outside
 
 **How it showed.** In the audit's run `together`, seed 72003, one page came 11.0 s after `api-0` had last seen; `api-1` had been cut off until then. Another came 13.4 s after both

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_the_last_losses_of_a_fault_that_has_ended_are_not_told_as_a_fall`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_the_last_losses_of_a_fault_that_has_ended_are_not_told_as_a_fall`
 - **Found by:** the tests of the simulator, once other fixes had shifted its random draws
 
 **How it showed.** On `ff56b14`, `test_it_is_told_once_and_truly[nearly all is lost before the first copy]` failed with seed 2. A border lost 94% until 6 s, and at 6.4 s

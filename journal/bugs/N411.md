@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_a_tor_that_drops_all_on_and_off_is_not_told_by_a_few_stray_replies`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_a_tor_that_drops_all_on_and_off_is_not_told_by_a_few_stray_replies`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:3700000`, `tor-0-4` dropped everything in every other second. Its page gave a loss of 0.037%, and the wire bore out none of its four probes.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_the_last_losses_of_a_fault_that_has_ended_are_not_told_as_a_fall[1.25-states1]`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_the_last_losses_of_a_fault_that_has_ended_are_not_told_as_a_fall[1.25-states1]`
 - **Found by:** work on the fix for [N351](N351.md)
 
 **How it showed.** Proofs that read a tenth of the alert's rate for 1.25 s, and then stopped, updated the alert to that rate. The test builds those proofs by hand; no run that showed it was kept.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_late_news.py`
+- **Test:** `tests/notify/test_late_news.py`
 - **Found by:** a reading of the code
 
 **How it showed.** In a test with a stand-in ledger, a node that was paused while it claimed the attempt sent the news when it woke. By then another may have sent it and later alerts, which a receiver would close, as they are not in its list.

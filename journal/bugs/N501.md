@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/notify/test_lost_pages.py::test_a_receiver_that_answers_500_to_everything_counts_as_failing_and_then_gets_every_event`
+- **Test:** `tests/notify/test_lost_pages.py::test_a_receiver_that_answers_500_to_everything_counts_as_failing_and_then_gets_every_event`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** On real processes, 7 of 11 receivers that were down for 45 s got the acknowledgement of an alert, and never its firing.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_lost_pages.py::test_a_receiver_that_answers_500_to_everything_counts_as_failing_and_then_gets_every_event`, `tests/api/notify/test_lost_pages.py::test_a_node_without_the_ledger_does_not_vouch_for_a_receiver`
+- **Test:** `tests/notify/test_lost_pages.py::test_a_receiver_that_answers_500_to_everything_counts_as_failing_and_then_gets_every_event`, `tests/notify/test_lost_pages.py::test_a_node_without_the_ledger_does_not_vouch_for_a_receiver`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** With a real Prometheus, a webhook took nothing for 140 s and the rule never fired.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_lost_pages.py::test_an_alert_that_the_peer_holds_is_not_posted_again`
+- **Test:** `tests/notify/test_lost_pages.py::test_an_alert_that_the_peer_holds_is_not_posted_again`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** With one node's requests held for 2 s, 2 of 6 resolved alerts paged anew.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/notify/test_after_a_loss.py::test_a_webhook_that_is_newer_than_the_backup_is_told_too`
+- **Test:** `tests/notify/test_after_a_loss.py::test_a_webhook_that_is_newer_than_the_backup_is_told_too`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** After `restore-ledger` or `found-ledger` it got neither `ledger.went_back` nor `alert.resolved`, and kept the lost alerts open.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/notify/test_awkward_receivers.py::test_a_rejected_event_does_not_use_up_a_limit_of_one_request_a_second`
+- **Test:** `tests/notify/test_awkward_receivers.py::test_a_rejected_event_does_not_use_up_a_limit_of_one_request_a_second`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** A receiver that rejected acknowledgements, and took one request a second, got nothing more after the first of them.

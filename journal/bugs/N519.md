@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/notify/test_awkward_receivers.py::test_a_receiver_that_is_down_with_slow_500s_gets_every_event_whenever_it_comes_back`, and in that file `test_one_that_is_down_for_over_ten_minutes_gets_every_event_in_order`, `test_an_event_that_was_overtaken_as_the_receiver_came_back_is_not_lost`, `test_news_of_the_ledger_outlasts_a_receiver_that_is_down_for_over_a_day`
+- **Test:** `tests/notify/test_awkward_receivers.py::test_a_receiver_that_is_down_with_slow_500s_gets_every_event_whenever_it_comes_back`, and in that file `test_one_that_is_down_for_over_ten_minutes_gets_every_event_in_order`, `test_an_event_that_was_overtaken_as_the_receiver_came_back_is_not_lost`, `test_news_of_the_ledger_outlasts_a_receiver_that_is_down_for_over_a_day`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** Of 15 receivers whose 500s took 3 s, for 42 to 59 s, 8 got an alert's acknowledgement or resolution and never its firing.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_awkward_receivers.py::test_a_picky_receiver_is_not_called_failing_once_its_outage_is_over`
+- **Test:** `tests/notify/test_awkward_receivers.py::test_a_picky_receiver_is_not_called_failing_once_its_outage_is_over`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** Two minutes after 20 s of 503s, `status` still said so, and `HopsightReceiverFailing` paged.

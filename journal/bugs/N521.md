@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_restarted_peer.py::test_a_slow_peer_does_not_make_a_node_that_sees_seem_blind`, `tests/api/notify/test_restarted_peer.py::test_blindness_that_the_peer_holds_is_not_posted_again`
+- **Test:** `tests/notify/test_restarted_peer.py::test_a_slow_peer_does_not_make_a_node_that_sees_seem_blind`, `tests/notify/test_restarted_peer.py::test_blindness_that_the_peer_holds_is_not_posted_again`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** With one api node cut off and requests of 2.6 to 4 s, each of four Alertmanagers paged. And a slow node's last post once paged anew
@@ -22,5 +22,5 @@ blind one makes none. The test has both cases.
 **Second reading.** That alone would page as a peer first turns slow, so the blind node keeps a small allowance of its own
 (`test_the_last_heartbeat_before_the_peer_turned_slow_is_given_longer`).
 
-**With all threads running** (`tests/api/notify/test_slow_peer.py`), it still paged as the path of just the node that saw turned slow. Such a node
+**With all threads running** (`tests/notify/test_slow_peer.py`), it still paged as the path of just the node that saw turned slow. Such a node
 now adds one heartbeat when its last is about to be too old. `test_a_slow_peer_does_not_make_a_node_that_sees_seem_blind` there fails without that.

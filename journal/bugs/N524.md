@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/notify/test_lost_pages.py::test_an_event_that_was_accepted_counts_though_another_node_has_taken_over_meanwhile`
+- **Test:** `tests/notify/test_lost_pages.py::test_an_event_that_was_accepted_counts_though_another_node_has_taken_over_meanwhile`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** A receiver whose first address was dead, and whose second answered in 2 or 3 s, accepted one firing 18 times and nothing else. It

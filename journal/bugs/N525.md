@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/notify/test_awkward_receivers.py::test_news_of_lost_writes_outlasts_a_spell_of_500s`
+- **Test:** `tests/notify/test_awkward_receivers.py::test_news_of_lost_writes_outlasts_a_spell_of_500s`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** Three of three such receivers never got `alert.resolved` or `ledger.went_back`, and counted as sound afterwards.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_awkward_receivers.py::test_a_page_that_was_set_aside_has_its_turn_beside_another_switchs_hopeless_events_and_steady_news`
+- **Test:** `tests/notify/test_awkward_receivers.py::test_a_page_that_was_set_aside_has_its_turn_beside_another_switchs_hopeless_events_and_steady_news`
 - **Found by:** a tester of the clients, trying the fix of [N640](N640.md)
 
 **How it showed.** A receiver answered 500 for good to three events of one switch, and for two minutes to another's page. With other events every 7 s, that page came 196 and 224 s

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_awkward_receivers.py::test_so_it_has_behind_its_own_switchs_hopeless_events_though_they_are_slow_to_fail`
+- **Test:** `tests/notify/test_awkward_receivers.py::test_so_it_has_behind_its_own_switchs_hopeless_events_though_they_are_slow_to_fail`
 - **Found by:** a tester of the clients, trying the fix of [N549](N549.md)
 
 **How it showed.** Three old events each took 3.5 s to fail. With other events every 7 s, the switch's new `firing` was not once tried in 120 s (P34).

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_awkward_receivers.py::test_a_node_that_cannot_reach_the_receiver_seldom_takes_the_claim_for_a_rejected_event`
+- **Test:** `tests/notify/test_awkward_receivers.py::test_a_node_that_cannot_reach_the_receiver_seldom_takes_the_claim_for_a_rejected_event`
 - **Found by:** a tester of the clients, trying the fix of [N811](N811.md)
 
 **How it showed.** With one api node's requests unanswered and one acknowledgement rejected, 30 of 45 events came over 2 s late; without the rejection, one.

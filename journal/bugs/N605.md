@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_lone_replies_below_a_policed_mirror_show_no_direction`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_lone_replies_below_a_policed_mirror_show_no_direction`
 - **Found by:** running `production:6400015` again after [N602](N602.md)'s fix
 
 **How it showed.** `tor-2-0` lost 0.14% on its way down while `spine-2-1` ate 79% of its replies, and every mirror was policed. The ToR's page said "up".

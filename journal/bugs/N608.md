@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_a_tor_that_eats_one_class_is_not_called_down_between_two_turns_of_the_census`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_a_tor_that_eats_one_class_is_not_called_down_between_two_turns_of_the_census`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:6600007`, `tor-2-1` ate all of `storage`. It was rightly paged, and 3 s later its kind became `down`, though `default` still passed.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_corruption_is_not_taken_back_while_some_probes_are_still_seen_damaged`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_corruption_is_not_taken_back_while_some_probes_are_still_seen_damaged`
 - **Found by:** running the seeds of [N4](N4.md) again
 
 **How it showed.** In `production:3700016` a border damaged 0.12% of what came from one spine. The alert said `corruption`, and 9 s later `loss`.

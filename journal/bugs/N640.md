@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/notify/test_awkward_receivers.py`. No event is set aside for a failure any longer: see [webhook-queues.md](../webhook-queues.md)
+- **Test:** `tests/notify/test_awkward_receivers.py`. No event is set aside for a failure any longer: see [webhook-queues.md](../webhook-queues.md)
 - **Found by:** the fix of [N519](N519.md)
 
 **Cause.** An event was given up after some 500s, once the receiver had accepted another. But a receiver can be up for one request and go down again.

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_slow_peer.py::test_the_page_goes_out_on_time_at_a_slow_peer`
+- **Test:** `tests/notify/test_slow_peer.py::test_the_page_goes_out_on_time_at_a_slow_peer`
 - **Found by:** a reading of the fix of [N521](N521.md) against P31
 - **Known issue:** If each request to an Alertmanager takes seconds, the api nodes send it `HopsightBlind` after up to 27 s, not 12. Give them a second Alertmanager that answers quickly.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_alert_life.py::test_one_that_ends_with_it_is_not`, `tests/localizer/test_explained_alert.py::test_after_maintenance_only_losses_from_after_its_end_raise_an_alert`
+- **Test:** `tests/lab/sim/test_alert_life.py::test_one_that_ends_with_it_is_not`, `tests/localizer/alerts/test_explained_alert.py::test_after_maintenance_only_losses_from_after_its_end_raise_an_alert`
 - **Found by:** a tester of the core, on real processes
 
 **How it showed.** A switch was down during its maintenance, and both ended together. One or two seconds later it was paged for a loss of 1.5% or 21%.

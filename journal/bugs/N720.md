@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_stale_pages.py`, `tests/lab/sim/test_restored_alerts.py`
+- **Test:** `tests/notify/test_stale_pages.py`, `tests/lab/sim/test_restored_alerts.py`
 - **Found by:** a tester of the clients
 
 **How it showed.** `python -m audit rollbacks --seed 74005`: two alerts were open in the backup and resolved before the restore. The pager then got a

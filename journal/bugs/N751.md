@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_a_neighbours_black_hole_does_not_change_the_kind_of_a_fault_that_has_long_been_gone`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_a_neighbours_black_hole_does_not_change_the_kind_of_a_fault_that_has_long_been_gone`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:7200032` the fault of spine-3-1 ends at 13.9 s. At 41.5 s its alert, which was about to resolve, was updated to `blackhole`, with probes that were 28 s old.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_a_black_holes_rate_is_not_thinned_by_loopbacks_that_it_does_not_meet`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_a_black_holes_rate_is_not_thinned_by_loopbacks_that_it_does_not_meet`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:7100017` a ToR black-holed 0.1% of the flows to its hosts. It was given 0.033%, and was a warning for 3.6 s.

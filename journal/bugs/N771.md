@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_nor_is_one_whose_rate_reads_under_half_of_the_critical_while_it_leans_that_way`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_nor_is_one_whose_rate_reads_under_half_of_the_critical_while_it_leans_that_way`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:7100022` a leaf's black hole of 0.1% was updated as a warning when it was due a page.

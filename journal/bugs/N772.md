@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_a_tor_whose_rack_goes_on_answering_is_not_down_though_its_copies_are_late`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_a_tor_whose_rack_goes_on_answering_is_not_down_though_its_copies_are_late`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:7200022` a ToR ate every large packet. Its page was updated to `down` while its rack answered 2,300 probes a second.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_large_packets_are_taken_back_if_small_ones_are_lost_as_often_though_fewer_are_sent`, `tests/localizer/test_what_is_said.py::test_small_probes_that_were_lost_and_got_no_row_do_not_count_as_spared`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_large_packets_are_taken_back_if_small_ones_are_lost_as_often_though_fewer_are_sent`, `tests/localizer/alerts/test_what_is_said.py::test_small_probes_that_were_lost_and_got_no_row_do_not_count_as_spared`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:7200026` a ToR lost 89% of all sizes. Its page said `large_packets`, and stayed so.

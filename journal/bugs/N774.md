@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_loopbacks_that_survived_one_crossing_do_not_show_that_a_black_hole_spares_the_next`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_loopbacks_that_survived_one_crossing_do_not_show_that_a_black_hole_spares_the_next`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:7200027`, for a leaf that black-holed 0.1% of what came from below.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_a_few_losses_to_background_on_the_way_down_give_an_east_west_fault_no_direction`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_a_few_losses_to_background_on_the_way_down_give_an_east_west_fault_no_direction`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:7100025`, once [N770](N770.md) had moved its random draws, for a spine's east-west black hole of 0.1%.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_a_switch_that_was_shown_to_pass_small_packets_is_not_first_alerted_as_down`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_a_switch_that_was_shown_to_pass_small_packets_is_not_first_alerted_as_down`
 
 **How it showed.** In `loud:400002` one alert said both `down` and "mainly of large packets", for 10 s.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_awkward_receivers.py::test_a_node_that_cannot_reach_the_receiver_leaves_the_next_events_to_one_that_can`
+- **Test:** `tests/notify/test_awkward_receivers.py::test_a_node_that_cannot_reach_the_receiver_leaves_the_next_events_to_one_that_can`
 - **Found by:** a tester of the clients
 
 **Cause.** The nodes race for each attempt. One whose packets to the receiver vanish won as often as the other, and kept the claim until its request timed out.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_kept_pages.py`
+- **Test:** `tests/notify/test_kept_pages.py`
 - **Found by:** testers of the clients and of the operator's tools
 
 **How it showed.** An alert that began after the backup was resolved at Alertmanager for 2 to 3 s, until it fired again (P35). Once a backup's warning of

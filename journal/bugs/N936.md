@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_kinds.py::test_a_black_hole_that_turns_into_random_loss_does_not_go_to_and_fro`, `tests/localizer/test_black_hole_over.py::test_a_standby_forgets_a_black_hole_when_the_alert_does`
+- **Test:** `tests/lab/sim/test_kinds.py::test_a_black_hole_that_turns_into_random_loss_does_not_go_to_and_fro`, `tests/localizer/alerts/test_black_hole_over.py::test_a_standby_forgets_a_black_hole_when_the_alert_does`
 - **Found by:** a tester of the core
 
 **How it showed.** A ToR black-holed 0.5% for 11 s, and then lost 0.5% at random. Its alert was updated to `loss`, and then to `blackhole` and back ten times more in 35 s.

@@ -2,12 +2,12 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_awkward_receivers.py::test_an_event_that_it_always_puts_off_holds_back_no_other_for_good`
+- **Test:** `tests/notify/test_awkward_receivers.py::test_an_event_that_it_always_puts_off_holds_back_no_other_for_good`
 - **Found by:** a review of [B-F4](B-F4.md)
 
 **Is it a lost page?** Yes. A relay may answer 503 for one team's events, or 401 for acknowledgements, and every later page then waited for good. `HopsightWebhookBehind` fired, but it names no switch.
 
-**Fix.** Every 30 s, just after such an answer, a later event is tried (`api/notify/passing.py`). If it is refused too, nothing has changed. If it is accepted, the stuck event is set aside as one that crashes is.
+**Fix.** Every 30 s, just after such an answer, a later event is tried (`notify/passing.py`). If it is refused too, nothing has changed. If it is accepted, the stuck event is set aside as one that crashes is.
 
 | option | why not |
 | --- | --- |

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_shown_details.py::test_short_outages_are_not_said_to_spare_what_goes_up_just_after_them`
+- **Test:** `tests/localizer/alerts/test_shown_details.py::test_short_outages_are_not_said_to_spare_what_goes_up_just_after_them`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:7800017`, for outages of 0.05 ms at a leaf.

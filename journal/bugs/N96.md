@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_loopbacks_that_go_down_a_link_and_back_up_it_show_no_direction`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_loopbacks_that_go_down_a_link_and_back_up_it_show_no_direction`
 
 **How it showed.** In the audit's run `together` (seed 9003, the last of three), `tor-6-5` lost 1% of what came in from `leaf-6-0`. The alert named that link from the leaf
 after 1.2 s, with `direction: up`, and was never updated. The loss was on the way down, not both ways as this entry first said.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_shown_details.py::test_the_way_up_is_not_said_to_be_spared_by_a_fault_that_took_only_large_loopbacks`
+- **Test:** `tests/localizer/alerts/test_shown_details.py::test_the_way_up_is_not_said_to_be_spared_by_a_fault_that_took_only_large_loopbacks`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `real-gear:8200010` a leaf lost 0.1% of the packets of 1,400 bytes or more that came up to it. Its page said `across`.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_loopbacks_that_a_tor_refuses_raise_no_page_while_its_replies_get_home`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_loopbacks_that_a_tor_refuses_raise_no_page_while_its_replies_get_home`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:8200029` a ToR's outages on the way up ended at 29.8 s. At 35.3 s its alert paged again, for all its packets, and listed three loopbacks.

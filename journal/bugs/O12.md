@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_after_a_loss.py::test_after_a_restore_every_reader_writer_and_receiver_is_told`
+- **Test:** `tests/notify/test_after_a_loss.py::test_after_a_restore_every_reader_writer_and_receiver_is_told`
 
 A batch that was open in the backup has lost its seal, and is sealed again as unknown. Whoever had read the first seal is beyond the
 point to which the ledger went back, and is now told that those positions are void before it gets the second: see [S14](S14.md).

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_explained_alert.py::test_a_links_alert_ends_when_its_far_end_is_alerted_for_the_same_losses`, `tests/localizer/test_loud_neighbours.py::test_a_link_is_not_named_while_chance_may_have_spared_its_far_ends_other_links`
+- **Test:** `tests/localizer/alerts/test_explained_alert.py::test_a_links_alert_ends_when_its_far_end_is_alerted_for_the_same_losses`, `tests/localizer/test_loud_neighbours.py::test_a_link_is_not_named_while_chance_may_have_spared_its_far_ends_other_links`
 - **Found by:** a drill on real processes
 
 **How it showed.** On real processes: `tor-4-1` began to lose 0.1%, and `leaf-4-3` was paged for its link to it. It was not seen again in 30 simulated faults.

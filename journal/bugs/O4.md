@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_explained_alert.py::test_a_localizer_that_takes_over_does_not_page_a_link_from_its_other_end`
+- **Test:** `tests/localizer/alerts/test_explained_alert.py::test_a_localizer_that_takes_over_does_not_page_a_link_from_its_other_end`
 
 **How it showed.** On real processes, for 4 of 6 links.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_after_a_loss.py::test_lost_writes_page_at_once`
+- **Test:** `tests/notify/test_after_a_loss.py::test_lost_writes_page_at_once`
 
 **Cause.** The shipped Alertmanager file had no route for the critical alert, so it waited for the default `group_wait`.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_drains.py::test_an_alert_for_a_link_or_its_whole_switch_is_not_put_aside_by_that_link_alone`
+- **Test:** `tests/repair/test_drains.py::test_an_alert_for_a_link_or_its_whole_switch_is_not_put_aside_by_that_link_alone`
 
 **How it showed.** An alert said that the fault was on one link, or in the leaf itself. With that link shut it read `mitigated`: "no traffic crosses the fault". The link's maintenance also kept it from Alertmanager.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_gaps.py::test_an_alert_is_not_mitigated_while_no_probe_could_show_that_its_link_is_up_again`
+- **Test:** `tests/repair/test_gaps.py::test_an_alert_is_not_mitigated_while_no_probe_could_show_that_its_link_is_up_again`
 
 **How it showed.** On real processes a lossy uplink was shut, and its alert read `mitigated`. Its rack was then excluded from probing, and the link brought up. The alert read `mitigated` for 19 s more.
 

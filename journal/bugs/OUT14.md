@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_drains.py::test_the_servers_on_a_probers_own_tor_keep_their_uplinks_too`
+- **Test:** `tests/repair/test_drains.py::test_the_servers_on_a_probers_own_tor_keep_their_uplinks_too`
 
 **How it showed.** With two probers, each beside servers on its own ToR, draining both uplinks of one of those ToRs read `safe`. That cuts its servers off.
 

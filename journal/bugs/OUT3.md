@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_repair_desk.py::test_an_inventorys_other_devices_give_their_owner_to_no_server`
+- **Test:** `tests/notify/test_repair_desk.py::test_an_inventorys_other_devices_give_their_owner_to_no_server`
 
 **How it showed.** By reading. `labels import` and `import-netbox` sent every device's name as a search term. So a ToR stood for its rack, and `srv1 bmc` for `srv1`. Pages are routed by those labels.
 

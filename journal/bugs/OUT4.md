@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_between.py::test_a_label_with_a_host_that_is_not_probed_is_never_clear`
+- **Test:** `tests/repair/test_between.py::test_a_label_with_a_host_that_is_not_probed_is_never_clear`
 
 **How it showed.** Given by name, such a host made the verdict `unknown`. In a job's label it was left out without a word.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_warnings.py::test_a_warning_is_not_resolved_for_want_of_probes`
+- **Test:** `tests/repair/test_warnings.py::test_a_warning_is_not_resolved_for_want_of_probes`
 
 **How it showed.** On real processes, `hosts_off` was resolved 1 s after `probing exclude`, and `link_shut` after 19 s. Both were still true.
 

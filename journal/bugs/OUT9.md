@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_gaps.py::test_between_is_never_clear_for_a_host_that_stays_off_through_a_gap`
+- **Test:** `tests/repair/test_gaps.py::test_between_is_never_clear_for_a_host_that_stays_off_through_a_gap`
 
 **How it showed.** On real processes, with one host off throughout. `between` for it and its neighbour read `clear` for 0.8 s after a pause, and for 2.4 s after its rack's exclusion was lifted. Then it read `hosts` again.
 

@@ -2,11 +2,11 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_distinct_pages.py::test_an_alert_pages_though_the_peer_missed_the_end_of_the_one_before`
+- **Test:** `tests/notify/test_distinct_pages.py::test_an_alert_pages_though_the_peer_missed_the_end_of_the_one_before`
 - **Found by:** an independent test of the receivers
 
 **How it showed.** A ToR's alert for one port ended, and the ToR died, while Alertmanager was paused or both api nodes were down. The dead ToR was never paged.
-In the seeded test `tests/api/notify/test_pages_under_failures.py`, 0.2.0 also never pages an alert that comes and goes while the peer is away.
+In the seeded test `tests/notify/test_pages_under_failures.py`, 0.2.0 also never pages an alert that comes and goes while the peer is away.
 
 **Cause.** Both alerts had the same labels, and Alertmanager notifies only of new labels. And a peer was told only the present.
 

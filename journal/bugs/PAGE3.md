@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_distinct_pages.py::test_a_pause_leaves_no_cell_unwatched_for_the_rule_that_pages_as_blind`
+- **Test:** `tests/notify/test_distinct_pages.py::test_a_pause_leaves_no_cell_unwatched_for_the_rule_that_pages_as_blind`
 - **Found by:** an independent test of the shipped rules
 
 **How it showed.** 30 s into a pause, the rule for unwatched cells paged the on-call engineer.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_distinct_pages.py::test_a_node_that_has_yet_to_read_a_links_maintenance_does_not_page_it`
+- **Test:** `tests/notify/test_distinct_pages.py::test_a_node_that_has_yet_to_read_a_links_maintenance_does_not_page_it`
 - **Found by:** an independent check of a record of requests
 
 **How it showed.** Api nodes started without a quorum. When it returned, one paged an alert that had been held back. So could any node in the first second of a maintenance.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_counters_by_name.py`
+- **Test:** `tests/repair/test_counters_by_name.py`
 - **Found by:** a reading of the code
 
 **Cause.** Anything after a dot in a series's `source` counted as a domain. So `tor1.east` and `tor1.west` were both `tor1`, and whichever came last was shown. So was a switch named `tor1.b`.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_counters_by_name.py::test_by_the_default_queries_a_state_without_its_label_is_not_down`
+- **Test:** `tests/repair/test_counters_by_name.py::test_by_the_default_queries_a_state_without_its_label_is_not_down`
 
 **How it showed.** With promtool. gnmic may be told to map states to numbers, and `oper_status!="UP"` matches a series without that label.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_slow_racks.py`
+- **Test:** `tests/repair/test_slow_racks.py`
 
 **How it showed.** One rail's queue towards its NICs was held for 20 ms in bursts. `/delay` had 26 ms at p99 for that rail and class, and under 6 ms elsewhere.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/api/notify/test_awkward_receivers.py`. No event is set aside for a failure any longer: see [webhook-queues.md](../webhook-queues.md)
+- **Test:** `tests/notify/test_awkward_receivers.py`. No event is set aside for a failure any longer: see [webhook-queues.md](../webhook-queues.md)
 
 **How it showed.** The fix for [C8](C8.md) brought this. A receiver that answered 500 and 502 in turn, as one that crashes and
 restarts would, still held back all later events after 100 tries.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_wirings.py::test_a_server_on_one_border_leaves_every_rack_behind_the_borders`
+- **Test:** `tests/repair/test_wirings.py::test_a_server_on_one_border_leaves_every_rack_behind_the_borders`
 
 **How it showed.** An independent attempt to break the fix of CLI3 found it, on real processes. That fix had made it.
 

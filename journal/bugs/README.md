@@ -68,10 +68,10 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N528](N528.md) | Black holes for replies at all ToRs of a pod are not all alerted (partly fixed) | late or missed | `lab/sim/test_side_by_side.py`, `lab/sim/test_heavy_loss_still_missed.py` |
 | [N532](N532.md) | A black hole at a leaf without IP-in-IP pages the sound ToR below it, or nothing (partly fixed) | late or missed | `lab/sim/test_unplaced_loss.py` |
 | [N541](N541.md) | Above ToRs without IP-in-IP, a mended leaf's alert stays open while its twin eats replies (partly fixed) | other | `lab/sim/test_unplaced_loss.py` |
-| [N645](N645.md) | At a slow Alertmanager, `HopsightBlind` is late | late or missed | `api/notify/test_slow_peer.py` |
+| [N645](N645.md) | At a slow Alertmanager, `HopsightBlind` is late | late or missed | `notify/test_slow_peer.py` |
 | [N673](N673.md) | When both leaves of a pod lose on their way down, there is no alert, and at equal rates no notice (partly fixed) | late or missed | `lab/sim/test_twin_leaves.py`, `lab/sim/test_heavy_loss_still_missed.py` |
 | [N890](N890.md) | Lossy switches read healthy while a prober's kernel refuses some sends (partly fixed) | late or missed | `lab/sim/test_own_drops.py`, `wire/test_interfaces.py` |
-| [N915](N915.md) | After a loss of writes, Alertmanager keeps a lost alert for 30 s though its fault has ended (partly fixed) | other | `api/notify/test_kept_pages.py`, `api/notify/test_present_state.py` |
+| [N915](N915.md) | After a loss of writes, Alertmanager keeps a lost alert for 30 s though its fault has ended (partly fixed) | other | `notify/test_kept_pages.py`, `notify/test_present_state.py` |
 | [N916](N916.md) | When the stores' leader is paused, hopsight can be blind for about a second | other | `lab/sim/test_blindness.py` |
 | [N966](N966.md) | A mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py`, `localizer/test_spells.py` |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
@@ -90,8 +90,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [SIX3](SIX3.md) | With IPv6, some faults are paged late or not at all, and some gaps have no notice | late or missed | none yet |
 | [STOP4](STOP4.md) | A query, or the check of a topology, can take over 5 s and 200 MB | other | `api/test_sql.py` |
 | [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls (partly fixed) | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
-| [TRU18](TRU18.md) | Alertmanager does not always get the present state at once | late or missed | `api/notify/test_present_state.py` |
-| [TRU19](TRU19.md) | A link's alert can stay held back after its maintenance has ended | late or missed | `api/notify/test_present_state.py` |
+| [TRU18](TRU18.md) | Alertmanager does not always get the present state at once | late or missed | `notify/test_present_state.py` |
+| [TRU19](TRU19.md) | A link's alert can stay held back after its maintenance has ended | late or missed | `notify/test_present_state.py` |
 | [TRU20](TRU20.md) | Outages on the way up are not paged at a ToR that polices IP-in-IP | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [TRU21](TRU21.md) | After a page for a link or its switch, new loss on the whole switch does not page (partly fixed) | late or missed | `lab/sim/test_on_some_seeds.py` |
 | [VAR1](VAR1.md) | What varying the earlier fixes found (partly fixed) | wrong answer | `lab/sim/test_weaker_statements.py`, `localizer/test_growth.py` |
@@ -146,7 +146,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [ARC3](ARC3.md) | After a restore, a topology that was used again leaves the archive before its outcomes | lost data | `ledger/archive/test_damaged_places.py` |
 | [ASK1](ASK1.md) | A ToR's only sound uplink is `safe` to drain once the ToR has any other alert | wrong answer | `api/repair/test_parts.py` |
 | [ASK2](ASK2.md) | The maintenance of one port holds back the page for the server's other port | wrong answer | `api/repair/test_two_ports.py` |
-| [ASK3](ASK3.md) | `verify` passes a link that was shut before the question, by an earlier verification's probes | wrong answer | `api/notify/test_repair_desk.py` |
+| [ASK3](ASK3.md) | `verify` passes a link that was shut before the question, by an earlier verification's probes | wrong answer | `notify/test_repair_desk.py` |
 | [ASK4](ASK4.md) | A drain, `verify` and the server's page ignore `host_moved` | wrong answer | `api/repair/test_servers_ports.py` |
 | [ASK5](ASK5.md) | `verify` passes a server that is bonded to one ToR | wrong answer | `api/repair/test_servers_ports.py` |
 | [ASK6](ASK6.md) | The timeline lacks a mitigated alert's acknowledgement, and later forgets that it was mitigated | wrong answer | `api/repair/test_between.py` |
@@ -160,19 +160,19 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [B-F1](B-F1.md) | An api node replays every past alert as it starts | late or missed | `api/test_old_alerts.py` |
 | [B-F2](B-F2.md) | A ToR that cuts off its rack during maintenance is never paged, if a localizer restarts meanwhile | late or missed | `lab/sim/test_held_for_maintenance.py` |
 | [B-F3](B-F3.md) | The fleet is blind while only the probers have a new topology | late or missed | `topology/test_reload.py` |
-| [B-F4](B-F4.md) | A webhook that hangs up on one message gets no later alert | late or missed | `api/notify/test_awkward_receivers.py` |
+| [B-F4](B-F4.md) | A webhook that hangs up on one message gets no later alert | late or missed | `notify/test_awkward_receivers.py` |
 | [B-F5](B-F5.md) | A flapping fault gets an all-clear after one prober dies, and the drill passes | wrong answer | `lab/sim/test_flapping_in_a_failover.py`, `lab/checks/test_checks.py` |
 | [B-F6](B-F6.md) | A standing black hole becomes `loss` after a change of topology | wrong answer | `localizer/test_rise_to_critical.py` |
 | [B-G1](B-G1.md) | Importers, `mirror-config` and `decode` are silently wrong about real gear | wrong answer | `topology/test_netbox_answers.py`, `topology/test_containerlab.py`, `cli/test_switches.py`, `analyzer/test_direction.py` |
 | [B-G9](B-G9.md) | A leader that was paused and deposed could answer a read with old values | wrong answer | `ledger/test_stale_reads.py`, `ledger/store/test_etcd_programs.py` |
-| [B-U1](B-U1.md) | A switch dies beside an acknowledged cable, and nobody is paged | late or missed | `api/notify/test_growing_alerts.py` |
+| [B-U1](B-U1.md) | A switch dies beside an acknowledged cable, and nobody is paged | late or missed | `notify/test_growing_alerts.py` |
 | [B-U2](B-U2.md) | Two bad cables read as the whole switch | wrong answer | `lab/sim/test_several_links.py` |
 | [B-U3](B-U3.md) | After a change of topology, older history reads as empty | wrong answer | `api/test_old_topologies.py` |
 | [B-U4](B-U4.md) | A host with one dead port of eight is called off | wrong answer | `lab/sim/test_host_ports.py` |
 | [B-U5](B-U5.md) | A switch's queue is blamed on the hosts below it | wrong answer | `lab/sim/test_host_ports.py` |
 | [B-U6](B-U6.md) | A host's page says "No" while its cable loses 0.5% | wrong answer | `lab/sim/test_host_ports.py`, `api/web/test_host.py` |
 | [B-U7](B-U7.md) | Notices carry the present time | wrong answer | `lab/sim/test_host_ports.py`, `api/test_terminal.py` |
-| [B-U8](B-U8.md) | The history hides an outage | wrong answer | `api/notify/test_growing_alerts.py` |
+| [B-U8](B-U8.md) | The history hides an outage | wrong answer | `notify/test_growing_alerts.py` |
 | [B-U9](B-U9.md) | Evidence is shown on another link than the alert's | wrong answer | `lab/sim/test_several_links.py` |
 | [B-U10](B-U10.md) | A dual-stack host is refused, with wrong advice | other | `topology/test_check.py` |
 | [B-U11](B-U11.md) | Without etcd, the demo compiles first and then names a Makefile that is not there | other | `cli/test_missing_parts.py` |
@@ -196,7 +196,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [BRK8](BRK8.md) | The timeline loses the time of a loss that was mitigated before any api node saw it | wrong answer | `api/repair/test_between.py` |
 | [BRK10](BRK10.md) | Beside an api node of 0.2.0, the maintenance of a server with two NICs holds back no page | wrong answer | `api/repair/test_two_ports.py` |
 | [BRK11](BRK11.md) | A hung Prometheus makes `maintenance start` fail at every api node | other | `api/test_hung_prometheus.py` |
-| [BRK12](BRK12.md) | Ending a maintenance right after a passed `verify` pages for the mended link | wrong answer | `api/notify/test_repair_desk.py` |
+| [BRK12](BRK12.md) | Ending a maintenance right after a passed `verify` pages for the mended link | wrong answer | `notify/test_repair_desk.py` |
 | [BRK13](BRK13.md) | Taking one of a server's two ports out of the topology pages its held-back alert | wrong answer | `api/repair/test_two_ports.py` |
 | [BRK14](BRK14.md) | One alerted server's port makes every drain above its rack `unknown` | other | `lab/sim/test_beneath_an_alert.py` |
 | [BRP1](BRP1.md) | `import-containerlab` refuses a lab whose server has an address that it makes up | wrong answer | `topology/test_containerlab.py` |
@@ -206,28 +206,28 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [BRP5](BRP5.md) | With only api nodes of 0.2.0 left, a newer node's maintenance never ends | late or missed | `ledger/test_countdown.py` |
 | [BRP7](BRP7.md) | An api node whose clock is ahead deletes a maintenance that it never counted | wrong answer | `ledger/test_countdown.py` |
 | [BRP8](BRP8.md) | A `link_shut` warning never resolves if a switch has no mirror | other | `api/repair/test_warnings.py` |
-| [BRP9](BRP9.md) | One slow answer lets another api node send a webhook that switch's next event first | other | `api/notify/test_refused_switch.py` |
-| [BRP11](BRP11.md) | With clustered Alertmanagers, a page comes again after its all-clear | wrong answer | `api/notify/test_clustered_peers.py` |
+| [BRP9](BRP9.md) | One slow answer lets another api node send a webhook that switch's next event first | other | `notify/test_refused_switch.py` |
+| [BRP11](BRP11.md) | With clustered Alertmanagers, a page comes again after its all-clear | wrong answer | `notify/test_clustered_peers.py` |
 | [BRS1](BRS1.md) | `verify` passes a prober's ToR that drops 30% to each of its servers | wrong answer | `api/repair/test_verdicts.py` |
 | [BRS2](BRS2.md) | With probers in racks, a live rack's only leaf is safe to drain | wrong answer | `api/repair/test_wirings.py` |
 | [BRS3](BRS3.md) | A ToR without IP-in-IP is paged for what its last leaf drops in maintenance | wrong answer | `lab/sim/test_held_for_maintenance.py` |
 | [BRS4](BRS4.md) | A leaf that boots with no mirror and no IP-in-IP still counts as off | wrong answer | `api/repair/test_simulated.py`, `api/repair/test_parts.py` |
 | [BRS5](BRS5.md) | `verify` passes a link that drops east-west packets | wrong answer | `api/repair/test_verdicts.py` |
 | [C1](C1.md) | Anyone, with no token, can fill an api node's memory | security | `api/test_strangers.py` |
-| [C2](C2.md) | After a restore or lost writes, a switch's next fault pages nobody | lost data | `api/notify/test_lost_pages.py` |
+| [C2](C2.md) | After a restore or lost writes, a switch's next fault pages nobody | lost data | `notify/test_lost_pages.py` |
 | [C3](C3.md) | An acknowledgement in flight across a restore loops for ever, and then takes a later alert | wrong answer | `ledger/test_acknowledging_after_a_loss.py` |
 | [C4](C4.md) | The commands send the token in the clear | security | `api/test_terminal.py` |
 | [C5](C5.md) | The runbook's own query blames a sound host | wrong answer | `api/test_sql_answers.py` |
 | [C6](C6.md) | A ToR that drops 5% is "measured to be under 0.15%" | wrong answer | `api/test_terminal.py` |
 | [C7](C7.md) | Without tokens, any web page can read everything and silence switches | security | `api/test_strangers.py` |
-| [C8](C8.md) | One 500 from a webhook that is coming back from an outage loses an alert | lost data | `api/notify/test_lost_pages.py` |
-| [C9](C9.md) | After a restore a webhook sees a seq again, and never hears resolved | wrong answer | `api/notify/test_after_a_loss.py` |
-| [C10](C10.md) | The shipped Prometheus rules can tell nobody | other | `api/notify/test_lost_pages.py` |
+| [C8](C8.md) | One 500 from a webhook that is coming back from an outage loses an alert | lost data | `notify/test_lost_pages.py` |
+| [C9](C9.md) | After a restore a webhook sees a seq again, and never hears resolved | wrong answer | `notify/test_after_a_loss.py` |
+| [C10](C10.md) | The shipped Prometheus rules can tell nobody | other | `notify/test_lost_pages.py` |
 | [C11](C11.md) | `hopsight alerts --follow` says nothing when every prober dies | wrong answer | `api/test_terminal.py` |
 | [C12](C12.md) | The commands do not say which switch a notice is about | other | `api/test_terminal.py` |
 | [C13](C13.md) | A note can rewrite a colleague's terminal | security | `api/test_terminal.py` |
 | [C14](C14.md) | A stranger could hold 64 MB on each connection to a mailbox | security | `security/test_unfinished.py` |
-| [C15](C15.md) | A receiver that trickled its headers held up deliveries, with no sign | crash or hang | `api/notify/test_endless_answers.py` |
+| [C15](C15.md) | A receiver that trickled its headers held up deliveries, with no sign | crash or hang | `notify/test_endless_answers.py` |
 | [C16](C16.md) | A paused api node starts maintenance after its client has given up | other | `api/test_given_up_requests.py` |
 | [C17](C17.md) | `keys grant` beside `keys revoke` undoes the revocation | security | `security/test_unfinished.py` |
 | [C18](C18.md) | A Python client that is behind on outcomes can run out of memory | crash or hang | `api/test_steady_readers.py` |
@@ -241,7 +241,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [C26](C26.md) | A stranger could hold connections to an api node for ever | security | `api/test_strangers.py` |
 | [C27](C27.md) | Switches that are never probed were missing from `/switches`, the metrics and the console's count | wrong answer | `api/web/test_left_out.py` |
 | [C28](C28.md) | The console's guide said that peers' loss is over five minutes | other | none yet |
-| [C29](C29.md) | No rule fired for one stale api node that has its ledger, or for a localizer's errors | other | `api/notify/test_monitoring.py` |
+| [C29](C29.md) | No rule fired for one stale api node that has its ledger, or for a localizer's errors | other | `notify/test_monitoring.py` |
 | [CELL2](CELL2.md) | With several cells, a sound ToR was paged | wrong answer | `localizer/test_shown_details.py` |
 | [CELL4](CELL4.md) | At full size, an alert named the wrong classes | wrong answer | `localizer/test_shown_details.py` |
 | [CELL6](CELL6.md) | In a large fleet, a fault that was proved just as an analyzer failed was never paged | late or missed | `localizer/test_rise_to_critical.py` |
@@ -260,12 +260,12 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CLI5](CLI5.md) | An api node whose clock is ahead makes a past fault read `clear` | wrong answer | `api/repair/test_clocks.py` |
 | [CLI6](CLI6.md) | An api node that comes back with its clock ahead deletes a maintenance while the other is paused | wrong answer | `ledger/test_countdown.py` |
 | [CLI7](CLI7.md) | A localizer's wrong clock moves its alerts on the timeline | wrong answer | `api/repair/test_clocks.py` |
-| [CLI8](CLI8.md) | A page is routed by a label that was removed before its fault began | wrong answer | `api/notify/test_distinct_pages.py` |
+| [CLI8](CLI8.md) | A page is routed by a label that was removed before its fault began | wrong answer | `notify/test_distinct_pages.py` |
 | [CLI9](CLI9.md) | A drain is `safe` over the unmeasured port of a server with a probing limit | wrong answer | `api/repair/test_parts.py` |
 | [CLI10](CLI10.md) | A drain is `safe` over the lossy uplink of a ToR that reads `loss_not_located` | wrong answer | `api/repair/test_parts.py` |
 | [CLI11](CLI11.md) | A bad uplink is not named beside quieter loss on its whole switch | wrong answer | `lab/sim/test_several_links.py` |
 | [CLI12](CLI12.md) | A `last_hop_loss` warning never resolves at a prober's own ToR, or at one with no mirror | other | `api/repair/test_warnings.py` |
-| [CLI14](CLI14.md) | Ending a link's maintenance pages for loss that is long over | wrong answer | `api/notify/test_distinct_pages.py` |
+| [CLI14](CLI14.md) | Ending a link's maintenance pages for loss that is long over | wrong answer | `notify/test_distinct_pages.py` |
 | [COR1](COR1.md) | A dead prober gets the alert for a top switch's link to it resolved | wrong answer | `lab/sim/test_untested_parts.py` |
 | [COR2](COR2.md) | A sound ToR is paged for what its leaves drop in their maintenance | wrong answer | `lab/sim/test_held_for_maintenance.py` |
 | [COR3](COR3.md) | An unchanged fault of a line chip pages again, without its chip | wrong answer | `lab/sim/test_other_wirings.py` |
@@ -282,7 +282,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [DET2](DET2.md) | A right rate is cut to a quarter | wrong answer | `localizer/test_rise_to_critical.py` |
 | [DET4](DET4.md) | A black hole changes its kind 33 times in ten seconds | other | `localizer/test_rise_to_critical.py` |
 | [DOC1](DOC1.md) | A step of the deployment guide exits 2, and the changelog lacks the client's move | other | `cli/test_guide.py` |
-| [DRN1](DRN1.md) | The warning of a forced maintenance can miss a link that was just shut | wrong answer | `api/notify/test_repair_desk.py` |
+| [DRN1](DRN1.md) | The warning of a forced maintenance can miss a link that was just shut | wrong answer | `notify/test_repair_desk.py` |
 | [DRN2](DRN2.md) | `drain-check` counts a bundle's members as up | wrong answer | `api/repair/test_parts.py`, `api/repair/test_members.py` |
 | [ECN1](ECN1.md) | Probes are not ECN-capable, so a sound, busy lossless queue can drop them and no RoCE | wrong answer | `lab/sim/test_ecn.py` |
 | [ETCD1](ETCD1.md) | With a role for `hopsight/` alone, nothing is archived | late or missed | `ledger/store/test_own_etcd.py` |
@@ -346,8 +346,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [K3](K3.md) | While spines keep changing, no alert is written anywhere | lost page | `lab/sim/test_changing_topology.py` |
 | [K4](K4.md) | An exception that one suspect always raises holds every page of its cell | lost page | `lab/sim/test_failing_trials.py` |
 | [K5](K5.md) | One machine's clock ends a maintenance early, or holds pages back after it | late or missed | `ledger/test_countdown.py` |
-| [K6](K6.md) | Two machines' clocks decide whether a page is held back, or an all-clear repeated | late or missed | `api/notify/test_distinct_pages.py` |
-| [K7](K7.md) | One switch's refused events delay every other's at a webhook | late or missed | `api/notify/test_refused_switch.py` |
+| [K6](K6.md) | Two machines' clocks decide whether a page is held back, or an all-clear repeated | late or missed | `notify/test_distinct_pages.py` |
+| [K7](K7.md) | One switch's refused events delay every other's at a webhook | late or missed | `notify/test_refused_switch.py` |
 | [K14](K14.md) | Expired maintenance stays for ever, and is parsed every second | other | `ledger/test_countdown.py` |
 | [K16](K16.md) | Among many faults, a sound leaf is paged as a black hole, and an alert lists others' probes | wrong answer | `lab/sim/test_old_leads.py` |
 | [KEEP1](KEEP1.md) | Ending one port's maintenance ends its whole server's | lost data | `api/repair/test_ending_at_a_node.py` |
@@ -375,7 +375,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [L22](L22.md) | No `hosts_silent` for a dead rack | late or missed | `lab/sim/test_what_is_told.py` |
 | [L23](L23.md) | No `hosts_off` or `hosts_silent` for a rack while nodes fail | late or missed | `lab/sim/test_what_is_told.py` |
 | [L24](L24.md) | A 0.1% black hole goes to and fro between `loss` and `blackhole` | wrong answer | `localizer/test_black_holes.py` |
-| [LABEL1](LABEL1.md) | `labels import` removes labels and exits 0 when names carry a domain | lost data | `api/notify/test_repair_desk.py`, `api/repair/test_host_names.py`, `cli/test_label_tables.py` |
+| [LABEL1](LABEL1.md) | `labels import` removes labels and exits 0 when names carry a domain | lost data | `notify/test_repair_desk.py`, `api/repair/test_host_names.py`, `cli/test_label_tables.py` |
 | [LEAK1](LEAK1.md) | `mirror-config` binds the operator's SONiC mirror table to more ports | leak | `cli/test_switches.py` |
 | [LEAK2](LEAK2.md) | On EOS, `mirror-config` opens ways past the operator's ACLs | leak | `cli/test_switches.py` |
 | [LEAK3](LEAK3.md) | A revoked token stays valid if the configuration's file is a link that is switched | wrong answer | `security/test_switched_folder.py` |
@@ -436,7 +436,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N101](N101.md) | A reader or an archiver that is behind on large seals never catches up | crash or hang | `ledger/test_passing_trouble.py` |
 | [N102](N102.md) | `check` refuses api nodes that listen alike on different machines | other | `cli/test_careless_commands.py` |
 | [N103](N103.md) | The sound leader dies during a join, and the damaged store is copied to all three disks | lost data | `ledger/store/test_spreading_damage.py` |
-| [N104](N104.md) | After an outage, a webhook that knows only alerts gets them late or never | late or missed | `api/notify/test_after_a_loss.py` |
+| [N104](N104.md) | After an outage, a webhook that knows only alerts gets them late or never | late or missed | `notify/test_after_a_loss.py` |
 | [N111](N111.md) | A ToR that no loopback visits is paged as down while it still forwards | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N112](N112.md) | A ToR whose mirror and IP-in-IP stop together is paged above stalled hosts | wrong answer | `lab/sim/test_look_alikes.py` |
 | [N113](N113.md) | Two links that flap, or one above hosts that drop much, still page | wrong answer | `lab/sim/test_look_alikes.py` |
@@ -492,8 +492,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N302](N302.md) | A bad link's alert is resolved when its far end is switched off | wrong answer | `lab/sim/test_alert_life.py` |
 | [N303](N303.md) | A machine that missed a change of topology starts a second cluster | wrong answer | `topology/test_two_topologies.py` |
 | [N304](N304.md) | One bad link pages from both ends in the same instant | wrong answer | `localizer/test_explained_alert.py`, `ledger/test_late_writes.py` |
-| [N305](N305.md) | A webhook that knows only alerts is said to be failing, and that pages | wrong answer | `api/notify/test_after_a_loss.py` |
-| [N306](N306.md) | A restart of Alertmanager pages `HopsightBlind` while one api node is cut off | wrong answer | `api/notify/test_restarted_peer.py` |
+| [N305](N305.md) | A webhook that knows only alerts is said to be failing, and that pages | wrong answer | `notify/test_after_a_loss.py` |
+| [N306](N306.md) | A restart of Alertmanager pages `HopsightBlind` while one api node is cut off | wrong answer | `notify/test_restarted_peer.py` |
 | [N307](N307.md) | `alerts --follow` leaves out a second notice of one kind at one switch | wrong answer | `api/test_terminal.py` |
 | [N308](N308.md) | The console takes the keyboard from a note when its alert moves up | other | `api/web/test_pages.py` |
 | [N309](N309.md) | While S3 hangs, a few traces block the metrics and the alert feed | crash or hang | `ledger/archive/test_hung_archive.py` |
@@ -504,7 +504,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N314](N314.md) | Just after maintenance is confirmed, the switch's neighbour can still be paged for their link | wrong answer | `ledger/test_late_writes.py` |
 | [N315](N315.md) | A revoked token works on if the configuration is in a linked folder that was switched | security | `security/test_switched_folder.py` |
 | [N316](N316.md) | While probing is stopped, the `blind` notice blames the mirrors | wrong answer | `localizer/test_notices.py` |
-| [N317](N317.md) | `HopsightBlind` pages after 8 s of blindness, and not 12 | wrong answer | `api/notify/test_restarted_peer.py` |
+| [N317](N317.md) | `HopsightBlind` pages after 8 s of blindness, and not 12 | wrong answer | `notify/test_restarted_peer.py` |
 | [N318](N318.md) | In single seconds the fleet gets more probes than `probing.budget` | other | `lab/sim/test_probe_budget.py`, `prober/test_followup.py` |
 | [N319](N319.md) | Two groups of nodes that reach the ledger but not each other both work | wrong answer | `cluster/test_split.py` |
 | [N320](N320.md) | A sound prober stands down again and again while its racks are off | late or missed | `lab/sim/test_partial_cuts.py` |
@@ -515,7 +515,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N325](N325.md) | On new seeds, two sound switches are named and two faulty ones read healthy | wrong answer | `lab/sim/test_claims.py`, `lab/sim/test_on_some_seeds.py` |
 | [N330](N330.md) | A switch reads healthy just after its maintenance is confirmed | wrong answer | `api/test_coverage_at_once.py` |
 | [N331](N331.md) | A switch is not yet faulty at one api node when a reader already has its alert | wrong answer | `api/test_coverage_at_once.py` |
-| [N332](N332.md) | `HopsightBlind` does not keep to its 12 s | other | `api/notify/test_restarted_peer.py` |
+| [N332](N332.md) | `HopsightBlind` does not keep to its 12 s | other | `notify/test_restarted_peer.py` |
 | [N333](N333.md) | Behind the lab's relay, the cluster does not come back after 17 s without a quorum | late or missed | `ledger/test_slow_ledger.py`, `ledger/test_kept_connections.py` |
 | [N334](N334.md) | A busy host is called silent just after the stores had no quorum | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [N350](N350.md) | Loss at a ToR with no mirror gets no notice if its trial begins again | late or missed | `localizer/test_notices.py` |
@@ -564,7 +564,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N456](N456.md) | `query` says that outcomes are lost when they have only expired | wrong answer | `ledger/archive/test_retention.py` |
 | [N457](N457.md) | Holes whose files were put back close only one at a time | other | `ledger/archive/test_archive_loss.py` |
 | [N458](N458.md) | A restore fails if its store's peer address is taken for a moment | other | `ledger/store/test_restore_races.py` |
-| [N459](N459.md) | A paused api node repeats `ledger.recovered` after later alerts | wrong answer | `api/notify/test_late_news.py` |
+| [N459](N459.md) | A paused api node repeats `ledger.recovered` after later alerts | wrong answer | `notify/test_late_news.py` |
 | [N460](N460.md) | A switch whose mirror is overrun is never named, however much it loses | late or missed | `localizer/test_uncopied.py`, `lab/sim/test_policed_fabrics.py` |
 | [N461](N461.md) | A trial wastes the few copies that a policer allows | late or missed | `localizer/test_policed_mirrors.py`, `localizer/test_uncopied.py` |
 | [N462](N462.md) | East-west corruption is said to be on the way down | wrong answer | `localizer/test_uncopied.py` |
@@ -572,11 +572,11 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N481](N481.md) | A ToR without egress copies is not alerted while one of its two uplinks is shut | late or missed | `lab/sim/test_two_causes_or_one.py` |
 | [N482](N482.md) | Without IP-in-IP, a switch that eats most packets one way is called down | wrong answer | `lab/sim/test_two_causes_or_one.py` |
 | [N500](N500.md) | The drill takes two congested ToRs for the two ends of one link | other | `lab/checks/test_checks.py` |
-| [N501](N501.md) | A webhook that answers 500 to everything for 30 s loses `alert.firing` | lost data | `api/notify/test_lost_pages.py` |
-| [N502](N502.md) | `HopsightReceiverFailing` stays silent for a receiver that answers 500, or while one api node is cut off | late or missed | `api/notify/test_lost_pages.py` |
+| [N501](N501.md) | A webhook that answers 500 to everything for 30 s loses `alert.firing` | lost data | `notify/test_lost_pages.py` |
+| [N502](N502.md) | `HopsightReceiverFailing` stays silent for a receiver that answers 500, or while one api node is cut off | late or missed | `notify/test_lost_pages.py` |
 | [N503](N503.md) | A request that waited behind a thousand connections at a paused api node undoes later changes | wrong answer | `api/test_given_up_requests.py` |
-| [N504](N504.md) | A resolved alert pages again if one api node has a slow path to Alertmanager | wrong answer | `api/notify/test_lost_pages.py` |
-| [N505](N505.md) | A webhook that is newer than the backup is not told of a restore | lost data | `api/notify/test_after_a_loss.py` |
+| [N504](N504.md) | A resolved alert pages again if one api node has a slow path to Alertmanager | wrong answer | `notify/test_lost_pages.py` |
+| [N505](N505.md) | A webhook that is newer than the backup is not told of a restore | lost data | `notify/test_after_a_loss.py` |
 | [N506](N506.md) | A missing archive file from between a backup and its restore is not told | lost data | `ledger/archive/test_archive_loss.py` |
 | [N507](N507.md) | An alert for corruption is resolved when its switch's mirror stops | wrong answer | `lab/sim/test_alert_life.py` |
 | [N508](N508.md) | An alert is resolved when its ToR's hosts are taken out of the topology | wrong answer | `topology/test_reload.py` |
@@ -587,14 +587,14 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N513](N513.md) | An archive file with a damaged inode stops the feed, every query and retention | crash or hang | `ledger/archive/test_archive_loss.py` |
 | [N514](N514.md) | The alert of a shut link ends as if mended when the link leaves the topology, or its far end is renamed | wrong answer | `localizer/test_new_topology.py` |
 | [N515](N515.md) | An analyzer that reaches the probers and the ledger, but no other analyzer, keeps its share of the copies | late or missed | `cluster/test_split.py` |
-| [N518](N518.md) | One rejected event blocks a webhook that is limited in rate | lost data | `api/notify/test_awkward_receivers.py` |
-| [N519](N519.md) | A webhook that is down with slow 500s loses `alert.firing` | lost data | `api/notify/test_awkward_receivers.py` |
-| [N520](N520.md) | After a short outage, a webhook that once rejected an event is called failing for good | wrong answer | `api/notify/test_awkward_receivers.py` |
-| [N521](N521.md) | With a slow Alertmanager, `HopsightBlind` pages while one api node sees, or again once it is over | wrong answer | `api/notify/test_restarted_peer.py` |
+| [N518](N518.md) | One rejected event blocks a webhook that is limited in rate | lost data | `notify/test_awkward_receivers.py` |
+| [N519](N519.md) | A webhook that is down with slow 500s loses `alert.firing` | lost data | `notify/test_awkward_receivers.py` |
+| [N520](N520.md) | After a short outage, a webhook that once rejected an event is called failing for good | wrong answer | `notify/test_awkward_receivers.py` |
+| [N521](N521.md) | With a slow Alertmanager, `HopsightBlind` pages while one api node sees, or again once it is over | wrong answer | `notify/test_restarted_peer.py` |
 | [N522](N522.md) | An offer of HTTP/2 on a connection that closes loses the request's body | other | `api/test_strangers.py` |
 | [N523](N523.md) | `hopsight query` prints odd values wrongly, or ends in a traceback | other | `api/test_sql_answers.py` |
-| [N524](N524.md) | A webhook that is slow to connect to gets one event over and over, and no later one | lost data | `api/notify/test_lost_pages.py` |
-| [N525](N525.md) | A webhook that answers 500 for 45 s around a loss of writes keeps the lost alert open for ever | lost data | `api/notify/test_awkward_receivers.py` |
+| [N524](N524.md) | A webhook that is slow to connect to gets one event over and over, and no later one | lost data | `notify/test_lost_pages.py` |
+| [N525](N525.md) | A webhook that answers 500 for 45 s around a loss of writes keeps the lost alert open for ever | lost data | `notify/test_awkward_receivers.py` |
 | [N526](N526.md) | A ToR's dead uplink is never alerted if the leaf at its far end has no IP-in-IP | late or missed | `lab/sim/test_no_ip_in_ip.py` |
 | [N529](N529.md) | Two histories get the same generation, and the one that was given up comes back | lost data | `ledger/store/test_store_rules.py` |
 | [N530](N530.md) | A black-holed uplink's alert resolves once its leaf has no IP-in-IP and the ToR's mirror stops | wrong answer | `localizer/test_all_clear.py`, `lab/sim/test_unplaced_loss.py` |
@@ -613,11 +613,11 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N546](N546.md) | After a restart of everything, a few switches read healthy after 2.7 s of probes, not 3 | other | `localizer/test_healthy.py` |
 | [N547](N547.md) | The cluster says `ready` while an analyzer's start still leaves lost probes undecided | other | `analyzer/test_waiting.py`, `api/test_api.py` |
 | [N548](N548.md) | An api node that has just answered `stale` says that it is not, and makes the next request wait again | other | `api/test_lost_ledger.py` |
-| [N549](N549.md) | A webhook's page that was set aside is not tried again while another switch's hopeless events take its turn | late or missed | `api/notify/test_awkward_receivers.py` |
+| [N549](N549.md) | A webhook's page that was set aside is not tried again while another switch's hopeless events take its turn | late or missed | `notify/test_awkward_receivers.py` |
 | [N550](N550.md) | Very short outages that come many times a second are called a black hole | wrong answer | `localizer/test_black_holes.py`, `lab/sim/test_kinds.py` |
 | [N551](N551.md) | A leaf that dies a second after two others of its pod are switched off is paged late or never | late or missed | `lab/sim/test_dead_twins.py` |
-| [N552](N552.md) | A page never gets its turn behind its own switch's hopeless events, if their 500s are slow | late or missed | `api/notify/test_awkward_receivers.py` |
-| [N553](N553.md) | A node that cannot reach a webhook keeps holding its events for 5 s while one is set aside | late or missed | `api/notify/test_awkward_receivers.py` |
+| [N552](N552.md) | A page never gets its turn behind its own switch's hopeless events, if their 500s are slow | late or missed | `notify/test_awkward_receivers.py` |
+| [N553](N553.md) | A node that cannot reach a webhook keeps holding its events for 5 s while one is set aside | late or missed | `notify/test_awkward_receivers.py` |
 | [N554](N554.md) | `trace` says `never sent` of a probe whose prober died before reporting it | wrong answer | `api/test_terminal.py` |
 | [N555](N555.md) | `ack` and `maintenance start` crash for a user ID without a name | crash or hang | `api/test_terminal.py` |
 | [N556](N556.md) | Short of CPU, a sound spine is paged for its link to a dead leaf | wrong answer | `localizer/test_loud_neighbours.py` |
@@ -649,7 +649,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N624](N624.md) | Of two spines that die together, one is alerted late | late or missed | `lab/sim/test_dead_twins.py`, `lab/sim/test_sound_switches.py` |
 | [N625](N625.md) | A true alert for a link is widened to its whole spine | wrong answer | `localizer/test_rise_to_critical.py` |
 | [N626](N626.md) | A page's rate is lowered by the losses of congestion that began after its fault had ended | wrong answer | `lab/sim/test_claims.py` |
-| [N640](N640.md) | A webhook that comes back from 500s between two requests can lose an event | lost data | `api/notify/test_awkward_receivers.py` |
+| [N640](N640.md) | A webhook that comes back from 500s between two requests can lose an event | lost data | `notify/test_awkward_receivers.py` |
 | [N641](N641.md) | `restore-ledger` fails while the last store is paused or hung | crash or hang | `ledger/store/test_given_up_but_running.py` |
 | [N642](N642.md) | With a proxy in the environment, `restore-ledger` fails and blames the backup | crash or hang | `ledger/store/test_given_up_but_running.py` |
 | [N643](N643.md) | Once a lost store's name no longer resolves, giving up two stores never brings the ledger back | crash or hang | `ledger/store/test_given_up_but_running.py` |
@@ -664,8 +664,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N701](N701.md) | When all the ToRs of a pod die together, none is alerted | late or missed | `lab/sim/test_dark_pod.py` |
 | [N702](N702.md) | A switch whose fault ends with its maintenance is paged when it is back | wrong answer | `lab/sim/test_alert_life.py`, `localizer/test_explained_alert.py` |
 | [N703](N703.md) | An alert resolves without a word when its class is taken out of `probing.classes` | wrong answer | `localizer/test_new_topology.py` |
-| [N720](N720.md) | After a restore, switches that were mended long ago page anew | wrong answer | `api/notify/test_stale_pages.py`, `lab/sim/test_restored_alerts.py` |
-| [N721](N721.md) | A lost alert that fires again within one `group_interval` makes no new page | other | `api/notify/test_fired_again.py` |
+| [N720](N720.md) | After a restore, switches that were mended long ago page anew | wrong answer | `notify/test_stale_pages.py`, `lab/sim/test_restored_alerts.py` |
+| [N721](N721.md) | A lost alert that fires again within one `group_interval` makes no new page | other | `notify/test_fired_again.py` |
 | [N722](N722.md) | A guard can end while its key and certificate are being renewed | crash or hang | `security/test_passing_trouble.py` |
 | [N723](N723.md) | After one passing read error, an api node refuses every token until their file changes | crash or hang | `security/test_passing_trouble.py` |
 | [N724](N724.md) | `restore-ledger` waits in silence for an S3 that never answers | other | `ledger/archive/test_silent_archive.py` |
@@ -685,8 +685,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N776](N776.md) | A loud black hole goes on being called loss where hosts police their replies | wrong answer | `localizer/test_black_holes.py` |
 | [N777](N777.md) | Background loss gives an east-west fault the direction `down` | wrong answer | `localizer/test_what_is_said.py` |
 | [N790](N790.md) | A switch that dies as its twin is switched off in maintenance is not paged | late or missed | `lab/sim/test_dead_twins.py` |
-| [N810](N810.md) | A webhook that comes back from 500s between two requests can get events after its switch's next | late or missed | `api/notify/test_awkward_receivers.py` |
-| [N811](N811.md) | An api node that cannot reach a webhook holds up event after event by 5 s | late or missed | `api/notify/test_awkward_receivers.py` |
+| [N810](N810.md) | A webhook that comes back from 500s between two requests can get events after its switch's next | late or missed | `notify/test_awkward_receivers.py` |
+| [N811](N811.md) | An api node that cannot reach a webhook holds up event after event by 5 s | late or missed | `notify/test_awkward_receivers.py` |
 | [N830](N830.md) | Sound ToRs are paged as down when both leaves of their pod drop everything going down | wrong answer | `lab/sim/test_cut_off_pod.py` |
 | [N831](N831.md) | Sound leaves are paged when all the ToRs of their pod drop large packets, or one class | wrong answer | `lab/sim/test_cut_off_pod.py` |
 | [N832](N832.md) | A dead ToR's alert is rewritten as a fault of its link to a sound leaf | wrong answer | `lab/sim/test_cut_off_pod.py` |
@@ -699,7 +699,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N853](N853.md) | `give-up-archive` does not cure an archive whose folder `identity` is damaged | crash or hang | `ledger/test_damaged_day.py` |
 | [N854](N854.md) | A backup's name, or the operator's shell, breaks a backup or a restore | other | `ledger/store/test_operators_slips.py` |
 | [N855](N855.md) | Ctrl-C is ignored while a restore waits for S3 | crash or hang | `ledger/archive/test_silent_archive.py` |
-| [N856](N856.md) | A restore resolves at Alertmanager an alert whose fault goes on | wrong answer | `api/notify/test_kept_pages.py` |
+| [N856](N856.md) | A restore resolves at Alertmanager an alert whose fault goes on | wrong answer | `notify/test_kept_pages.py` |
 | [N857](N857.md) | Short of CPU, a sound spine is paged for its link to a dead leaf | wrong answer | `localizer/test_link_to_the_dead.py` |
 | [N870](N870.md) | A leaf's loss on its way down is not alerted while its twin ends no IP-in-IP | late or missed | `lab/sim/test_unplaced_loss.py` |
 | [N871](N871.md) | Heavy random loss at a leaf is called a black hole | wrong answer | `localizer/test_black_holes.py` |
@@ -712,7 +712,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N900](N900.md) | After a restart, a switch that was switched off long before is paged if its twin is dead | wrong answer | `lab/sim/test_off_across_a_restart.py` |
 | [N901](N901.md) | A switch that was off and comes back dead is not paged while its twin is dead | late or missed | `lab/sim/test_off_across_a_restart.py` |
 | [N902](N902.md) | If one switch goes off and its twin dies within one gap of hopsight's own, they cannot be told apart | late or missed | `lab/sim/test_off_across_a_restart.py` |
-| [N910](N910.md) | After a restore with the analyzers restarted, a switch that died after the backup gets an all-clear | wrong answer | `api/notify/test_kept_pages.py` |
+| [N910](N910.md) | After a restore with the analyzers restarted, a switch that died after the backup gets an all-clear | wrong answer | `notify/test_kept_pages.py` |
 | [N911](N911.md) | After a restore with the analyzers restarted, a switch that died after the backup is not paged again | late or missed | `lab/sim/test_dead_since_the_backup.py` |
 | [N917](N917.md) | With one prober, a top switch that eats much of what comes in may not be alerted | late or missed | `lab/sim/test_claims.py` |
 | [N918](N918.md) | One of an alert's listed probes was lost by another switch | wrong answer | `localizer/test_listing.py` |
@@ -742,7 +742,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N950](N950.md) | A notice of loss at the last hop outlasts its cause by over 20 s | wrong answer | `localizer/test_notices.py` |
 | [N951](N951.md) | A dead ToR is called out of service where mirrors copy no large probes | wrong answer | `localizer/test_notices.py` |
 | [N952](N952.md) | A warning comes 13 s after its fault ended, at an eighth of its rate | wrong answer | `localizer/test_shown_details.py` |
-| [N953](N953.md) | A webhook that always puts off one event gets no later one | late or missed | `api/notify/test_awkward_receivers.py` |
+| [N953](N953.md) | A webhook that always puts off one event gets no later one | late or missed | `notify/test_awkward_receivers.py` |
 | [N954](N954.md) | Work at the far end of one bad link holds back the page for another | late or missed | `lab/sim/test_several_links.py` |
 | [N955](N955.md) | A sound spine is paged for what the top switch above it eats | wrong answer | `localizer/test_loud_neighbours.py` |
 | [N956](N956.md) | Short outages on the way up are said to take only east-west traffic | wrong answer | `localizer/test_shown_details.py` |
@@ -801,15 +801,15 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |
 | [O4](O4.md) | A bad link pages a second time, from its other end, when the leading analyzer dies | wrong answer | `localizer/test_explained_alert.py` |
-| [O6](O6.md) | HopsightLostWrites pages 31 s late | late or missed | `api/notify/test_after_a_loss.py` |
+| [O6](O6.md) | HopsightLostWrites pages 31 s late | late or missed | `notify/test_after_a_loss.py` |
 | [O7](O7.md) | The earlier localizer gives wrong details in its alerts | wrong answer | none yet |
 | [O8](O8.md) | A store leader that stutters blinds the cluster | late or missed | `ledger/store/test_stutter.py` |
 | [O9](O9.md) | False notices after a takeover, and after a ToR's return | wrong answer | `localizer/test_notices.py` |
 | [O10](O10.md) | The return of a cut-off leading analyzer blinds hopsight | other | `lab/sim/test_blindness.py` |
 | [O11](O11.md) | An alert on a ToR that polices IP-in-IP was still open 90 s after its fault | wrong answer | `localizer/test_all_clear.py` |
-| [O12](O12.md) | A probe that was read as answered comes again as insufficient_evidence | wrong answer | `api/notify/test_after_a_loss.py` |
+| [O12](O12.md) | A probe that was read as answered comes again as insufficient_evidence | wrong answer | `notify/test_after_a_loss.py` |
 | [O13](O13.md) | `hopsight compile` misses one form of a loop, which a running localizer then compiles | late or missed | `localizer/test_crowding.py` |
-| [OPS1](OPS1.md) | One archived event stops a webhook for every switch | late or missed | `api/notify/test_refused_switch.py` |
+| [OPS1](OPS1.md) | One archived event stops a webhook for every switch | late or missed | `notify/test_refused_switch.py` |
 | [OPS2](OPS2.md) | After a restore, `query` lacks alerts that are whole in the archive | wrong answer | `ledger/test_whole_backups.py` |
 | [OPS3](OPS3.md) | Nothing notices a damaged file of old alerts | lost data | `ledger/test_whole_backups.py` |
 | [OPS4](OPS4.md) | After a change of keys, an earlier alert's pcapng has packets that were never sent | wrong answer | `api/web/test_evidence.py` |
@@ -819,7 +819,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [OPS8](OPS8.md) | `import-netbox --apply --every` does not recover from a restore | lost page | `cli/test_inventory.py` |
 | [OUT1](OUT1.md) | An alert for a link or its switch is put aside by the link alone | wrong answer | `api/repair/test_drains.py` |
 | [OUT2](OUT2.md) | A warning that turns critical in its link's maintenance is held back | wrong answer | `api/repair/test_drains.py` |
-| [OUT3](OUT3.md) | An import gives a ToR's owner to all of its servers | wrong answer | `api/notify/test_repair_desk.py` |
+| [OUT3](OUT3.md) | An import gives a ToR's owner to all of its servers | wrong answer | `notify/test_repair_desk.py` |
 | [OUT4](OUT4.md) | `between` is clear for a label that has hosts which are not probed | wrong answer | `api/repair/test_between.py` |
 | [OUT5](OUT5.md) | A viewer's query can take any amount of an api machine's memory | other | `api/test_query_memory.py` |
 | [OUT6](OUT6.md) | `verify` fails the sound cable of a bond | wrong answer | `api/repair/test_verdicts.py` |
@@ -835,12 +835,12 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [OUT16](OUT16.md) | While nodes fail in a large fabric, a few notices and rates are wrong | wrong answer | `localizer/test_undercount.py`, `lab/sim/test_notices_at_a_takeover.py`, `localizer/test_notices.py`, `localizer/test_rise_to_critical.py` |
 | [OUT17](OUT17.md) | The lab's relay prints tracebacks, and one check takes minutes at full size | other | `lab/test_relay_process.py`, `lab/checks/test_strict.py` |
 | [OUT19](OUT19.md) | For 12 s after spines are added, a sound switch can be paged, and a faulty one late | wrong answer | `lab/sim/test_changing_topology.py` |
-| [PAGE1](PAGE1.md) | An alert never reaches the pager if Alertmanager missed the end of the one before | late or missed | `api/notify/test_distinct_pages.py` |
-| [PAGE3](PAGE3.md) | `probing pause` pages a critical `HopsightBlind` through Prometheus | wrong answer | `api/notify/test_distinct_pages.py` |
-| [PAGE4](PAGE4.md) | An api node pages a link that is in maintenance | wrong answer | `api/notify/test_distinct_pages.py` |
+| [PAGE1](PAGE1.md) | An alert never reaches the pager if Alertmanager missed the end of the one before | late or missed | `notify/test_distinct_pages.py` |
+| [PAGE3](PAGE3.md) | `probing pause` pages a critical `HopsightBlind` through Prometheus | wrong answer | `notify/test_distinct_pages.py` |
+| [PAGE4](PAGE4.md) | An api node pages a link that is in maintenance | wrong answer | `notify/test_distinct_pages.py` |
 | [PAGE5](PAGE5.md) | The console says "Confirmed" of a probing rule that was refused | wrong answer | `api/web/test_probing_page.py` |
-| [PAGE6](PAGE6.md) | An alert that came and went during a long absence of Alertmanager is not paged | late or missed | `api/notify/test_long_absence.py` |
-| [PAGE7](PAGE7.md) | A notice or blindness that ends while Alertmanager restarts is never resolved at the pager | wrong answer | `api/notify/test_long_absence.py` |
+| [PAGE6](PAGE6.md) | An alert that came and went during a long absence of Alertmanager is not paged | late or missed | `notify/test_long_absence.py` |
+| [PAGE7](PAGE7.md) | A notice or blindness that ends while Alertmanager restarts is never resolved at the pager | wrong answer | `notify/test_long_absence.py` |
 | [PILE1](PILE1.md) | A sound switch is paged for louder losses further on that lack a copy | wrong answer | `lab/sim/test_piled_up_trouble.py` |
 | [PILE2](PILE2.md) | A ToR that ends no IP-in-IP is paged for the replies that one of its leaves eats | wrong answer | `lab/sim/test_piled_up_trouble.py` |
 | [PILE3](PILE3.md) | A ToR that ends no IP-in-IP is paged as a black hole for a few late replies | wrong answer | `lab/sim/test_piled_up_trouble.py` |
@@ -857,7 +857,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [R1](R1.md) | After a long spell without the ledger, the analyzers never catch up on their seals | crash or hang | `analyzer/test_sealer_backlog.py` |
 | [R2](R2.md) | A store that finds the other two differing stays out | crash or hang | `ledger/store/test_spreading_damage.py`, `ledger/store/test_checksums.py` |
 | [R3](R3.md) | Six slow readers shut out all others | other | `api/test_slow_readers.py` |
-| [R4](R4.md) | One event can block a webhook for good | crash or hang | `api/notify/test_awkward_receivers.py` |
+| [R4](R4.md) | One event can block a webhook for good | crash or hang | `notify/test_awkward_receivers.py` |
 | [R5](R5.md) | A store that tries etcd again gets in the way of a restore | other | `ledger/store/test_hanging_etcd.py`, `ledger/store/test_restore_races.py` |
 | [R6](R6.md) | A held-up archiver misses a second restore of the same backup | wrong answer | `ledger/archive/test_held_up_archiver.py` |
 | [R7](R7.md) | Replayed mirror copies can change an outcome | security | `analyzer/test_replayed_replies.py`, `security/test_forgery.py` |
@@ -869,11 +869,11 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [R14](R14.md) | Every alert gives the same sentence for what was ruled out | wrong answer | `localizer/test_ruled_out.py` |
 | [R15](R15.md) | An alert's chart of loss stays empty for ten seconds | other | `lab/sim/test_rechecks.py` |
 | [REA1](REA1.md) | With a server on one border, a border's page has no servers and no team | wrong answer | `api/repair/test_wirings.py` |
-| [REC1](REC1.md) | After one clustered Alertmanager restarts, an open alert pages every 15 s | wrong answer | `api/notify/test_distinct_pages.py` |
+| [REC1](REC1.md) | After one clustered Alertmanager restarts, an open alert pages every 15 s | wrong answer | `notify/test_distinct_pages.py` |
 | [REC2](REC2.md) | A leaf that is back from the dead is on no path that is in use | wrong answer | `api/repair/test_parts.py` |
 | [REC3](REC3.md) | A drain is safe over a lossy uplink of a ToR in maintenance | wrong answer | `api/repair/test_parts.py` |
 | [REC4](REC4.md) | A `resume` that was held up undoes a later, repeated `pause` | lost data | `ledger/test_controls.py` |
-| [REC5](REC5.md) | After Alertmanager restarts, a grown alert's earlier page is never resolved | other | `api/notify/test_distinct_pages.py` |
+| [REC5](REC5.md) | After Alertmanager restarts, a grown alert's earlier page is never resolved | other | `notify/test_distinct_pages.py` |
 | [REC6](REC6.md) | `verify` fails a sound ToR or cable for what its servers drop | wrong answer | `api/repair/test_simulated.py` |
 | [REC7](REC7.md) | A paged port vanishes from the past once its alert gets graver elsewhere | wrong answer | `api/repair/test_between.py` |
 | [RED1](RED1.md) | A second restore brings back a pause or rule that was ended long before | lost data | `ledger/test_controls.py`, `ledger/test_any_order_of_restores.py` |
@@ -881,25 +881,25 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [REG3](REG3.md) | Without IP-in-IP, too many probes that a pod's only leaf drops are undecided | other | `lab/sim/test_total_loss.py` |
 | [REG5](REG5.md) | A border that goes off as its twin dies, across a restart, is paged alone | wrong answer | `lab/sim/test_off_across_a_restart.py` |
 | [REP1](REP1.md) | At full size, the slowest answers of `between` and `drain-check` take over a second | late | `api/repair/test_timeline_store.py` |
-| [REST1](REST1.md) | After a restore of an outside etcd that nobody notes, a mended fault can page again | wrong answer | `api/notify/test_pages_after_an_unnoted_restore.py` |
-| [REST2](REST2.md) | After a restore of an outside etcd, pages are cleared or repeated, and readers skip events | lost data | `api/notify/test_pages_after_an_unnoted_restore.py`, `api/test_unnoted_restore.py` |
+| [REST1](REST1.md) | After a restore of an outside etcd that nobody notes, a mended fault can page again | wrong answer | `notify/test_pages_after_an_unnoted_restore.py` |
+| [REST2](REST2.md) | After a restore of an outside etcd, pages are cleared or repeated, and readers skip events | lost data | `notify/test_pages_after_an_unnoted_restore.py`, `api/test_unnoted_restore.py` |
 | [RIP1](RIP1.md) | Shadows for the ToR of an empty rack raise an exception in the localizer | crash or hang | `lab/sim/test_fabric_files.py` |
 | [RIP2](RIP2.md) | A sound ToR is paged if its hosts go down as its mirror begins both to lag and to lose | wrong answer | `lab/sim/test_stopped_tors.py` |
 | [RIP3](RIP3.md) | A sound spine whose mirror cannot copy full-size packets is paged for another spine's link | wrong answer | `lab/sim/test_full_size_packets.py` |
 | [RIP4](RIP4.md) | Under policed mirrors, two bad links down from a leaf page the whole leaf | wrong answer | `lab/sim/test_policed_fabrics.py` |
 | [RIP6](RIP6.md) | A dead spine is not paged if no reply is routed through it | wrong answer | `lab/sim/test_dead_or_shut.py` |
 | [RIP7](RIP7.md) | A sound ToR is paged if its hosts go down as it begins to police IP-in-IP tightly | wrong answer | `lab/sim/test_stopped_tors.py` |
-| [ROLL2](ROLL2.md) | A restart of an api node pages a link that was mended in maintenance | wrong answer | `api/notify/test_distinct_pages.py` |
+| [ROLL2](ROLL2.md) | A restart of an api node pages a link that was mended in maintenance | wrong answer | `notify/test_distinct_pages.py` |
 | [RIP9](RIP9.md) | Where large copies never arrive, a mended fault of large packets keeps its alert | late or missed | `lab/sim/test_retests.py` |
 | [ROLL3](ROLL3.md) | `mirror-config --running` takes a file that is cut short, or another switch's | wrong answer | `cli/test_switches.py` |
 | [RUN1](RUN1.md) | A restore puts a maintenance that has expired back in force | late or missed | `ledger/test_countdown.py` |
-| [RUN2](RUN2.md) | After a restore, a switch that was added since the backup gets an all-clear while it drops | wrong answer | `api/notify/test_kept_pages.py` |
+| [RUN2](RUN2.md) | After a restore, a switch that was added since the backup gets an all-clear while it drops | wrong answer | `notify/test_kept_pages.py` |
 | [RUN3](RUN3.md) | `import-containerlab` swaps a two-homed server's addresses | wrong answer | `topology/test_containerlab.py` |
 | [RUN4](RUN4.md) | `import-netbox` takes a server's oldest VLAN, not its primary address | wrong answer | `topology/test_netbox_answers.py` |
 | [RUN5](RUN5.md) | After a restore, a node that was down at a `resume` pauses the fleet when it returns | lost data | `ledger/test_any_order_of_restores.py` |
 | [RUN6](RUN6.md) | `preflight` passes a mirror that lacks one rule of one class, or one port | wrong answer | `preflight/test_in_the_lab.py` |
 | [RUN7](RUN7.md) | Across an upgrade, a webhook's repeat has another `webhook-id` | other | `upgrade/test_webhook_ids.py` |
-| [RUN8](RUN8.md) | After a ledger is founded anew, a webhook keeps its lost alerts, and lasting pages are cleared | lost data | `api/notify/test_after_a_loss.py` |
+| [RUN8](RUN8.md) | After a ledger is founded anew, a webhook keeps its lost alerts, and lasting pages are cleared | lost data | `notify/test_after_a_loss.py` |
 | [RUN9](RUN9.md) | `hopsight compile` leaves out three loops, which a node then compiles on duty | late or missed | `cli/test_warm_up.py` |
 | [S1](S1.md) | A store with one flipped bit is never replaced | lost data | `ledger/store/test_spreading_damage.py` |
 | [S2](S2.md) | A restart spreads one flipped bit to all three disks | lost data | `ledger/store/test_spreading_damage.py` |
@@ -914,12 +914,12 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [S11](S11.md) | An archiver that is held up across a restore corrupts the archive's index | wrong answer | `ledger/archive/test_held_up_archiver.py` |
 | [S12](S12.md) | A torn write that lacks its first sector is taken for damage | crash or hang | `ledger/store/test_torn_log.py` |
 | [S13](S13.md) | `backlog_mb` may exceed etcd's quota | crash or hang | `ledger/test_quota.py` |
-| [S14](S14.md) | A reader with a cursor from before a restore silently skips | lost data | `api/notify/test_after_a_loss.py` |
+| [S14](S14.md) | A reader with a cursor from before a restore silently skips | lost data | `notify/test_after_a_loss.py` |
 | [S15](S15.md) | A backup of a damaged store exits 0 | lost data | `ledger/store/test_spreading_damage.py` |
 | [S16](S16.md) | A store cannot rejoin without room for a second copy | crash or hang | `ledger/test_passing_trouble.py` |
 | [S17](S17.md) | A hole left by a file that was lost during its trimming cannot be closed | other | `ledger/archive/test_retention.py` |
 | [S18](S18.md) | A restore is ignored if its machine's clock is behind | other | `ledger/store/test_restore_races.py` |
-| [S19](S19.md) | Receivers that follow the runbook drop real alerts after a rollback | wrong answer | `api/notify/test_after_a_loss.py` |
+| [S19](S19.md) | Receivers that follow the runbook drop real alerts after a rollback | wrong answer | `notify/test_after_a_loss.py` |
 | [S20](S20.md) | Alerts count towards the limits on comparing and on probing | crash or hang | `ledger/test_quota.py` |
 | [S21](S21.md) | An epoch that the stores lose is given again, so probe IDs repeat | lost data | `ledger/test_probe_ids.py` |
 | [S22](S22.md) | An api node whose clock jumps ahead deletes the archive | lost data | `ledger/archive/test_retention.py` |

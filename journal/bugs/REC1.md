@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_distinct_pages.py::test_a_restarted_peer_is_given_the_first_labels_though_the_servers_have_changed_hands`
+- **Test:** `tests/notify/test_distinct_pages.py::test_a_restarted_peer_is_given_the_first_labels_though_the_servers_have_changed_hands`
 - **Found by:** an independent test with two clustered Alertmanagers
 
 **How it showed.** A paged ToR's server got another team, and one peer was restarted. The pager got two pages every 15 s from then on.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_parts.py::test_a_dead_tor_that_carries_traffic_again_is_in_use_though_its_alert_is_open`
+- **Test:** `tests/repair/test_parts.py::test_a_dead_tor_that_carries_traffic_again_is_in_use_though_its_alert_is_open`
 
 **How it showed.** An independent test of the commands, on real processes, found it. For 50 s after a leaf had hung for one, a pod's last uplinks could be reserved.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/api/notify/test_distinct_pages.py::test_a_grown_alerts_earlier_page_is_resolved_though_the_peer_has_restarted`
+- **Test:** `tests/notify/test_distinct_pages.py::test_a_grown_alerts_earlier_page_is_resolved_though_the_peer_has_restarted`
 - **Found by:** an independent check of a record of requests
 
 **How it showed.** The alert ended, and the pager got the all-clear of its second page only.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_simulated.py::test_servers_that_limit_their_resets_or_are_busy_fail_neither_their_ports_nor_their_tor`
+- **Test:** `tests/repair/test_simulated.py::test_servers_that_limit_their_resets_or_are_busy_fail_neither_their_ports_nor_their_tor`
 
 **How it showed.** An independent test of the commands, on real processes, found it. The servers sent at most 200 resets a second, or were busy and dropped 1%.
 

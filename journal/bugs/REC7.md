@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_between.py::test_each_port_that_an_alert_named_keeps_its_own_time_in_the_past`
+- **Test:** `tests/repair/test_between.py::test_each_port_that_an_alert_named_keeps_its_own_time_in_the_past`
 
 **How it showed.** An independent test of the timeline, on real processes, found it. A port was paged and mended while another kept its ToR's alert open. Once two more had failed, `between` for the first one's seconds knew of no fault.
 A span could also be blamed on a port that failed only after it.

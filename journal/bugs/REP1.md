@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late
-- **Test:** `tests/api/repair/test_timeline_store.py::test_a_second_question_decodes_only_the_stretch_that_has_changed`, and `benchmarks/repair_drill.py`
+- **Test:** `tests/repair/test_timeline_store.py::test_a_second_question_decodes_only_the_stretch_that_has_changed`, and `benchmarks/repair_drill.py`
 
 **How it showed.** With four clients during a drill, the worst took 1.9 and 1.2 s. The medians were under 0.5 and 0.2 s. See [the timeline](../timeline.md).
 

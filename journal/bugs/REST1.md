@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_pages_after_an_unnoted_restore.py::test_only_an_alert_that_had_ended_by_then_gets_a_late_page`
+- **Test:** `tests/notify/test_pages_after_an_unnoted_restore.py::test_only_an_alert_that_had_ended_by_then_gets_a_late_page`
 - **Found by:** an independent test on real processes
 
 **How it showed.** An etcd of the operator's own was restored, and `note-restore` was not run. An alert that was open in the backup, and resolved since, paged again.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_distinct_pages.py::test_api_nodes_that_restart_after_its_maintenance_page_only_the_link_that_has_lost_since`
+- **Test:** `tests/notify/test_distinct_pages.py::test_api_nodes_that_restart_after_its_maintenance_page_only_the_link_that_has_lost_since`
 - **Found by:** an independent test on real processes
 
 **How it showed.** One node restarted after the maintenance had ended, and before the alert resolved. It paged 2 s later.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/notify/test_after_a_loss.py::test_a_ledger_that_is_founded_anew_is_told_of_though_every_node_was_restarted`
+- **Test:** `tests/notify/test_after_a_loss.py::test_a_ledger_that_is_founded_anew_is_told_of_though_every_node_was_restarted`
 
 **How it showed.** An independent test of the operator's tools. Everything stopped, the stores' disks were lost, and `found-ledger` was run. The page for a ToR that still dropped 5% was resolved at once.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/notify/test_after_a_loss.py::test_after_a_restore_every_reader_writer_and_receiver_is_told`
+- **Test:** `tests/notify/test_after_a_loss.py::test_after_a_restore_every_reader_writer_and_receiver_is_told`
 
 **How it showed.** After a restore a reader got 5 of 15 new batches and 1 of 3 new alerts, with no error.
 

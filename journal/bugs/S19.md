@@ -2,6 +2,6 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/notify/test_after_a_loss.py::test_after_a_restore_every_reader_writer_and_receiver_is_told`
+- **Test:** `tests/notify/test_after_a_loss.py::test_after_a_restore_every_reader_writer_and_receiver_is_told`
 
 `seq` is used again only in a later `data.generation`, and the runbook's rule now compares both: see [C9](C9.md).

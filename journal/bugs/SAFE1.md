@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_parts.py::test_a_silent_server_is_protected_unless_its_port_is_seen_to_be_down`
+- **Test:** `tests/repair/test_parts.py::test_a_silent_server_is_protected_unless_its_port_is_seen_to_be_down`
 
 **How it showed.** An independent test of the commands, on real processes, found it. With a firewall on the probed port, or in a CPU surge, the ToR of 20 live servers was "on no path that is in use", and was reserved.
 

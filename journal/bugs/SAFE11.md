@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/repair/test_verify_results.py::test_a_verification_gets_its_whole_time_and_no_more`
+- **Test:** `tests/repair/test_verify_results.py::test_a_verification_gets_its_whole_time_and_no_more`
 
 **How it showed.** A review of the code found it. The first result stands.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_parts.py::test_a_link_with_no_traffic_and_no_notice_is_no_path`
+- **Test:** `tests/repair/test_parts.py::test_a_link_with_no_traffic_and_no_notice_is_no_path`
 
 **How it showed.** An independent test of the commands, on real processes, found it. The other uplink was shut: at a ToR without IP-in-IP; at an excluded rack with an alert or in maintenance; and for some seconds after `lift` or `resume`. The documents also allowed it for a link that had just been shut.
 

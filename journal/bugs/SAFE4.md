@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_wirings.py::test_a_probers_leaf_is_no_way_between_two_racks`
+- **Test:** `tests/repair/test_wirings.py::test_a_probers_leaf_is_no_way_between_two_racks`
 
 **How it showed.** An independent test of the commands, on real processes, found it. With the prober under a leaf, `spine1:leaf2` and `spine2:leaf3` both passed. With probers in racks, so did three of a pod's four spine links.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_wirings.py::test_traffic_between_the_probers_pods_crosses_the_spines`
+- **Test:** `tests/repair/test_wirings.py::test_traffic_between_the_probers_pods_crosses_the_spines`
 
 **How it showed.** An independent test of the commands, on real processes, found it. For hosts in the two pods that have a prober, it counted only their two ToRs.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_wirings.py::test_a_glob_means_the_hosts_on_a_probers_tor_too`
+- **Test:** `tests/repair/test_wirings.py::test_a_glob_means_the_hosts_on_a_probers_tor_too`
 
 **How it showed.** An independent test of the commands, on real processes, found it. `srv1-*` was clear while one of its eight servers had a dead link.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_verdicts.py::test_a_pass_says_which_sizes_went_each_way`
+- **Test:** `tests/repair/test_verdicts.py::test_a_pass_says_which_sizes_went_each_way`
 
 **How it showed.** An independent test of the commands, on real processes, found it. It gave a plain pass to links that drop every full-size frame upwards, and passed one whose ToR had no mirror and was in maintenance.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_simulated.py::test_a_leaf_that_still_joins_its_racks_is_not_mitigated`
+- **Test:** `tests/repair/test_simulated.py::test_a_leaf_that_still_joins_its_racks_is_not_mitigated`
 
 **How it showed.** An independent test of the commands, on real processes, found it. Only the leaf's two uplinks were shut.
 

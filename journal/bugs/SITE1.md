@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_unprobed.py`
+- **Test:** `tests/repair/test_unprobed.py`
 
 **How it showed.** On two buildings that are joined spine to spine, `drain-check a-spine1 b-spine2` was `safe`, and took both links between them.
 

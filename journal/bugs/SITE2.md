@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_unprobed.py`
+- **Test:** `tests/repair/test_unprobed.py`
 
 **How it showed.** For hosts in two buildings it said `clear`, with 0 links on their paths, and ignored a paged spine between them.
 

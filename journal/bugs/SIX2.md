@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_shown_details.py::test_loss_on_the_way_up_that_lacks_the_copies_since_the_way_down_does_not_belie_its_direction`
+- **Test:** `tests/localizer/alerts/test_shown_details.py::test_loss_on_the_way_up_that_lacks_the_copies_since_the_way_down_does_not_belie_its_direction`
 - **Found by:** 2 of the first 7 seeds of the campaign `dual-stack`, at `a7ac82e7`
 
 In `dual-stack:83800007` a leaf corrupts 0.1% of both families on the way up. It is paged as that, and at 7.1 s again, for any direction.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_growth.py::test_a_rate_that_rises_only_since_large_probes_are_now_sent_does_not_page`, `tests/lab/sim/test_swept_seeds.py`, `tests/lab/sim/test_cut_seeds.py`
+- **Test:** `tests/localizer/alerts/test_growth.py::test_a_rate_that_rises_only_since_large_probes_are_now_sent_does_not_page`, `tests/lab/sim/test_swept_seeds.py`, `tests/lab/sim/test_cut_seeds.py`
 
 **How it showed.** The new check `growth_true` failed in 6 of 100 runs of the wider search. Each such page also voids the acknowledgement.
 

@@ -8,7 +8,7 @@
 
 **Cause.** Only the number of names was bounded, and only for each term. A thousand terms such as `*:*` each listed every port. A label's body could have 256 MB, and each wrong item in it got an error of its own. A topology's body was held in memory twice.
 
-**Fix.** `api/repair/patterns.py` gives each request one budget, which is charged before each range, glob or listing of ports. A label's body is bounded by the fleet's size before it is parsed, and a topology's goes to a file.
+**Fix.** `repair/patterns.py` gives each request one budget, which is charged before each range, glob or listing of ports. A label's body is bounded by the fleet's size before it is parsed, and a topology's goes to a file.
 The test takes every route from the OpenAPI description, and gives each parameter the extremes of its type, at 12,000 switches. The dearest request took 2 s of a core.
 
 **Not under that bound.** `GET /query` and the check of an applied topology run in processes of their own. The first may take a minute and 2 GB, and the second two minutes, with no limit on its memory but the file's 256 MB.

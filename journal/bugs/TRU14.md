@@ -13,4 +13,4 @@
 **Not covered.** The first page can still name one link of a ToR that loses on both. That link does lose.
 
 **`mitigated`.** Shutting that link then read `mitigated`, while the other went on losing. Now the alert's switch must be out of service, or else healthy but for the faults on its shut links
-(`tests/api/repair/test_simulated.py::test_a_tor_is_not_mitigated_by_shutting_its_named_link_while_it_loses_on_the_other`). So `mitigated` lapses while that switch is `partial` for any reason.
+(`tests/repair/test_simulated.py::test_a_tor_is_not_mitigated_by_shutting_its_named_link_while_it_loses_on_the_other`). So `mitigated` lapses while that switch is `partial` for any reason.

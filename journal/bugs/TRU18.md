@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_present_state.py::test_the_first_of_two_clustered_peers_is_told_of_an_end_at_once`, `tests/api/notify/test_present_state.py::test_an_open_alert_that_a_restore_brings_back_is_posted_at_once`
+- **Test:** `tests/notify/test_present_state.py::test_the_first_of_two_clustered_peers_is_told_of_an_end_at_once`, `tests/notify/test_present_state.py::test_an_open_alert_that_a_restore_brings_back_is_posted_at_once`
 - **Found by:** a reading of the code against the promises
 
 **How it shows.** P35 is not kept to the letter in two cases. [N915](N915.md) is a third.

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** late or missed
-- **Test:** `tests/api/notify/test_present_state.py::test_a_links_alert_is_held_back_only_until_its_maintenance_ends`
+- **Test:** `tests/notify/test_present_state.py::test_a_links_alert_is_held_back_only_until_its_maintenance_ends`
 - **Found by:** a reading of the code against the promises
 
 **How it shows.** P76 says that a link's maintenance keeps an alert from Alertmanager only until it ends. If the link has then been seen clean for 10 s, the open alert stays held back for up to a minute more. New loss pages within a second of being seen.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/localizer/test_rise_to_critical.py::test_an_all_clear_that_an_acknowledgement_forestalls_needs_no_second_clean_spell`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_an_all_clear_that_an_acknowledgement_forestalls_needs_no_second_clean_spell`
 
 **How it showed.** In `failures:9000016` an alert was still open 60 s after its fault.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_shown_details.py::test_loss_on_the_way_up_beside_more_east_west_is_shown_only_on_several_links`
+- **Test:** `tests/localizer/alerts/test_shown_details.py::test_loss_on_the_way_up_beside_more_east_west_is_shown_only_on_several_links`
 
 **How it showed.** In `production:9400004` at `5db2fba5`.
 

@@ -9,5 +9,5 @@
 **Cause.** There were two, and either was enough. The fault had ended at 8 s, and the 7,667 small probes that were sent afterwards counted as spared.
 And a run that no copy shows is counted among the lost, but not among the probes. So the large ones seemed to lose many times 100%, beside which the small ones' 100% was far less.
 
-**Fix.** Arms are compared only until the last moment of the fault's latest spell (`tests/localizer/test_shown_details.py::test_small_probes_that_came_only_as_a_fault_ended_were_not_spared`).
+**Fix.** Arms are compared only until the last moment of the fault's latest spell (`tests/localizer/alerts/test_shown_details.py::test_small_probes_that_came_only_as_a_fault_ended_were_not_spared`).
 An arm has at least as many probes as losses. With the first alone the table read "small: 3,610 of 3,610, spared".

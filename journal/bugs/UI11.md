@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_between.py::test_a_span_from_before_an_alert_grew_tells_only_of_what_it_said_then`
+- **Test:** `tests/repair/test_between.py::test_a_span_from_before_an_alert_grew_tells_only_of_what_it_said_then`
 
 **How it showed.** A cable lost 1%, and later its switch died. For the span before the death the timeline said "forwards nothing".
 

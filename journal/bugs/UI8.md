@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/repair/test_relapses.py::test_the_pass_is_withdrawn_and_the_alert_pages_again_once`
+- **Test:** `tests/repair/test_relapses.py::test_the_pass_is_withdrawn_and_the_alert_pages_again_once`
 
 **How it showed.** A cable passed, and failed again before its alert had resolved. The page still said "Passed", and nobody was paged.
 

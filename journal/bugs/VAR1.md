@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_weaker_statements.py::test_the_page_for_a_pods_only_leaf_lists_its_uplinks`, `tests/localizer/test_ruled_out.py`, `tests/localizer/test_growth.py`
+- **Test:** `tests/lab/sim/test_weaker_statements.py::test_the_page_for_a_pods_only_leaf_lists_its_uplinks`, `tests/localizer/test_ruled_out.py`, `tests/localizer/alerts/test_growth.py`
 - **Found by:** [varying the scenarios of earlier fixes](../varied-fixes.md)
 
 | what happens | what is said |

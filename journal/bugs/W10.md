@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/repair/test_simulated.py::test_twice_the_loss_that_it_allows_fails_a_link_in_the_usual_time`
+- **Test:** `tests/repair/test_simulated.py::test_twice_the_loss_that_it_allows_fails_a_link_in_the_usual_time`
 
 **How it showed.** A review of the documents against the promises found it. A link that loses 0.05%, twice what is allowed, was `unknown`.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_loopbacks_that_a_policer_may_have_taken_are_not_listed_while_there_are_other_probes`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_loopbacks_that_a_policer_may_have_taken_are_not_listed_while_there_are_other_probes`
 
 **How it showed.** In `loud:400001` all the probes listed had been dropped by a policer of IP-in-IP, before the fault began.
 

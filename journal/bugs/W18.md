@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_what_is_said.py::test_the_rate_of_bit_errors_is_that_of_large_packets_however_many_small_ones_were_sent`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_the_rate_of_bit_errors_is_that_of_large_packets_however_many_small_ones_were_sent`
 
 **How it showed.** A leaf that lost 60% of full-sized packets was alerted at 57%, and updated to 3.5%.
 

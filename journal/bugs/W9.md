@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_kinds.py::test_heavy_bit_errors_are_never_called_a_black_hole`, `tests/localizer/test_what_is_said.py::test_outages_whose_rate_is_understated_are_no_black_hole`
+- **Test:** `tests/lab/sim/test_kinds.py::test_heavy_bit_errors_are_never_called_a_black_hole`, `tests/localizer/alerts/test_what_is_said.py::test_outages_whose_rate_is_understated_are_no_black_hole`
 
 **How it showed.** `real-gear:400003` had 11 such updates in 8 s, and ended wrong. Heavy bit errors did the same.
 

@@ -11,6 +11,6 @@ With 0.1% eaten on the way in, `svc2` read `partial` and there was no notice in 
 **Cause.** As in [I20](I20.md), the prober's own NIC or cable would leave the same packets. No other prober's loopbacks visit that switch, since they keep to what lies below their own.
 
 **Fix.** A prober that no reply reaches reports the IDs of a few marked probes. If its only switch has stopped copying too, and another prober works, both deciders page
-(`localizer/own_switches.py`), in about 4 s. The page lists three causes that bring the same bytes: dead, switched off, or that prober's link. So a cut cable of such a prober now pages too.
+(`localizer/inference/own_switches.py`), in about 4 s. The page lists three causes that bring the same bytes: dead, switched off, or that prober's link. So a cut cable of such a prober now pages too.
 
 **What is left.** Partial loss there gets only the notice. Loopbacks from the other probers, up to that switch and back, would tell it from its prober.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/localizer/test_crowding.py::test_quiet_suspicions_wait_while_a_fault_needs_the_copies_of_a_policed_neighbour`, `tests/localizer/test_rise_to_critical.py::test_the_rate_of_a_fault_that_eats_its_copies_allows_for_those_that_the_hop_before_misses`
+- **Test:** `tests/localizer/test_crowding.py::test_quiet_suspicions_wait_while_a_fault_needs_the_copies_of_a_policed_neighbour`, `tests/localizer/alerts/test_rise_to_critical.py::test_the_rate_of_a_fault_that_eats_its_copies_allows_for_those_that_the_hop_before_misses`
 
 **How it showed.** In `production:700004`, `:700013` and `real-gear:700005`, faults of 0.1% fired as warnings at 0.04% to 0.05%, and
 rose late or not before they ended. `production:700017` no longer reads healthy wrongly, and did not before this fix either.

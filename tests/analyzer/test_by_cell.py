@@ -10,7 +10,7 @@ from hopsight.analyzer.evidence import Summarizer
 from hopsight.analyzer.join import Join
 from hopsight.base.config import Probing, Promise
 from hopsight.cluster.messages import PROMPT, Evidence, Heard, MirrorHealth
-from hopsight.localizer.cell import site_of
+from hopsight.localizer.cells.cell import site_of
 from hopsight.localizer.evidence.places import add_crossings, build_places
 from hopsight.plan.rounds import BASELINE, FOLLOW_UP, REPEAT, SWITCHES, Plan, segment
 from hopsight.plan.site import Site

@@ -16,7 +16,6 @@ import pytest
 from playwright.sync_api import Browser, Page, sync_playwright
 
 from hopsight.api.client import ApiUnavailable, Client
-from hopsight.api.repair.wiring import Wiring
 from hopsight.base.config import load_config
 from hopsight.base.records import AlertEvent, Coverage, Evidence, Loss
 from hopsight.cluster.supervisor import ProcessGroup, Supervisor
@@ -24,6 +23,7 @@ from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.lineage import Feed
 from hopsight.ledger.store.backup import back_up
 from hopsight.ledger.store.node import find_program
+from hopsight.repair.wiring import Wiring
 from hopsight.topology.load import load_fabric
 from hopsight_lab.answers.traffic import with_traffic
 from hopsight_lab.cluster.ports import Ports

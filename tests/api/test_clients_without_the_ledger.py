@@ -12,11 +12,11 @@ import pyarrow.parquet as pq
 import pytest
 
 from hopsight.api.client import ApiUnavailable
-from hopsight.api.schema import ProbingRequest
+from hopsight.status.schema import ProbingRequest
 from hopsight_lab.cluster.local import Cluster
 from hopsight_lab.scenario.schema import Scenario
-from tests.api.notify.conftest import tools
 from tests.api.test_without_the_ledger import FABRIC, LOSS, PATIENCE_S, SAMPLE, Site
+from tests.notify.conftest import tools
 
 __all__ = ["tools"]
 

@@ -4,9 +4,9 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from hopsight.api.coverage import Reading
 from hopsight.base.records import Coverage
 from hopsight.localizer.publisher import Publisher
+from hopsight.status.coverage import Reading
 from hopsight_lab.sim.agenda import Agenda
 from hopsight_lab.sim.ledger import MemoryLedger
 

@@ -8,11 +8,11 @@ import pytest
 from typer.testing import CliRunner
 
 from hopsight.api.client import Client, Refused
-from hopsight.api.repair.wiring import Wiring
-from hopsight.api.schema import AS_OF_HEADER
 from hopsight.base.config import split_address
-from hopsight.cli import lab
+from hopsight.repair.wiring import Wiring
+from hopsight.status.schema import AS_OF_HEADER
 from hopsight_lab.answers.traffic import with_traffic
+from hopsight_lab.cli import lab
 from hopsight_lab.drill.planned_work import work_on
 
 pytestmark = pytest.mark.cluster

@@ -6,10 +6,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from hopsight.api.coverage import Reading
-from hopsight.api.tracker import Tracker
 from hopsight.base.records import Coverage
 from hopsight.ledger.client import LedgerUnavailable
+from hopsight.status.coverage import Reading
+from hopsight.status.tracker import Tracker
 
 
 @pytest.mark.parametrize("polled_meanwhile", [False, True])

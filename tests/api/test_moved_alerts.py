@@ -13,7 +13,6 @@ import httpx
 import pytest
 
 from hopsight.api.client import ApiUnavailable, Lost
-from hopsight.api.notify.webhooks import WebhookNotifier
 from hopsight.base.config import Webhook, load_config
 from hopsight.base.records import AlertEvent, Evidence
 from hopsight.ledger import codec, keys
@@ -28,6 +27,7 @@ from hopsight.ledger.archive.index import ArchiveIndex
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd.calls import delete_under, get, get_under, put
 from hopsight.ledger.history import History
+from hopsight.notify.webhooks import WebhookNotifier
 
 pytestmark = pytest.mark.cluster
 

@@ -11,7 +11,6 @@ import httpx
 import numpy as np
 import pytest
 
-from hopsight.api.curves import Curves
 from hopsight.base.config import load_config
 from hopsight.base.records import Evidence, Intent, Outcome, Seal, Tally, batch_id
 from hopsight.ledger import topologies
@@ -19,6 +18,7 @@ from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.files import Archive, ArchiveUnavailable
 from hopsight.ledger.archive.index import ArchiveIndex
 from hopsight.plan.rounds import NICS, Plan, segment
+from hopsight.status.curves import Curves
 from hopsight.topology.fabric import Fabric
 
 pytestmark = pytest.mark.cluster

@@ -10,11 +10,11 @@ import httpx
 import pytest
 
 from hopsight.api.client import Client, Refused
-from hopsight.api.schema import AS_OF_HEADER, ProbingRequest
 from hopsight.base import controls
 from hopsight.base.controls import Change, Controls, Place, TooManyRules
 from hopsight.base.records import Intent, batch_id
 from hopsight.plan.deadlines import CONTROLS_S, SEND_WITHIN_S
+from hopsight.status.schema import AS_OF_HEADER, ProbingRequest
 
 pytestmark = pytest.mark.cluster
 

@@ -14,16 +14,16 @@ from types import SimpleNamespace
 import httpx
 import pytest
 
-from hopsight.api.notify.alertmanager import AlertmanagerNotifier
-from hopsight.api.stand_in.stand_in import StandIn
-from hopsight.api.tracker import LastRead
 from hopsight.base.config import Alertmanager, Notify
 from hopsight.base.records import MAX_BATCH, AlertEvent, batch_id
 from hopsight.cluster.stand_in import Answer, Asked, LedgerOrStandIn
 from hopsight.ledger import keys, lent
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.etcd.calls import delete_under
-from hopsight_lab.linux import namespaces
+from hopsight.notify.alertmanager import AlertmanagerNotifier
+from hopsight.stand_in.stand_in import StandIn
+from hopsight.status.tracker import LastRead
+from hopsight_lab.network import namespaces
 from tests.ledger.conftest import start_stores, stores
 
 __all__ = ["start_stores", "stores"]

@@ -14,9 +14,10 @@ from types import SimpleNamespace
 import pytest
 
 from hopsight.api.client import ApiUnavailable, Client
-from hopsight.api.schema import ProbeReport
 from hopsight.base.records import Notice, Reason
-from hopsight.cli import display, maintenance, queries, sandbox
+from hopsight.cli import display, maintenance, queries
+from hopsight.status.schema import ProbeReport
+from hopsight_lab.cli import sandbox
 
 pytestmark = pytest.mark.cluster
 

@@ -5,7 +5,7 @@ import time
 import httpx
 import pytest
 
-from hopsight.api.schema import AS_OF_HEADER
+from hopsight.status.schema import AS_OF_HEADER
 from tests.api.test_late_requests import plain
 
 pytestmark = pytest.mark.cluster

@@ -10,13 +10,13 @@ import pytest
 from typer.testing import CliRunner
 
 from hopsight.api.client import WentBack
-from hopsight.api.tracker import SAVE_S
 from hopsight.base.config import load_config
 from hopsight.base.records import AlertEvent, Intent, LostWrites, Outcome, Seal, batch_id
 from hopsight.cli import stores
 from hopsight.ledger import keys
 from hopsight.ledger.etcd.calls import delete_under, get_under, put
 from hopsight.ledger.rollback import Rollbacks, note_loss
+from hopsight.status.tracker import SAVE_S
 from tests.api.conftest import Desk
 
 pytestmark = pytest.mark.cluster

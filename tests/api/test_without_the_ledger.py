@@ -14,15 +14,15 @@ import pyarrow.parquet as pq
 import pytest
 
 from hopsight.api.client import ApiUnavailable
-from hopsight.api.notify.alertmanager import REPEAT_S
-from hopsight.api.notify.pages import UNCONFIRMED
-from hopsight.api.schema import ProbingRequest
 from hopsight.cluster.supervisor import ProcessGroup
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.store import backup
+from hopsight.notify.alertmanager import REPEAT_S
+from hopsight.notify.pages import UNCONFIRMED
+from hopsight.status.schema import ProbingRequest
 from hopsight_lab.cluster.local import Cluster
 from hopsight_lab.scenario.schema import Scenario, parse_event
-from tests.api.notify.conftest import tools
+from tests.notify.conftest import tools
 
 __all__ = ["tools"]
 

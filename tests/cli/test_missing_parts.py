@@ -5,8 +5,8 @@ import socket
 import pytest
 
 from hopsight.base.inputs import BadInput, blaming
-from hopsight.cli import sandbox
 from hopsight.wire.uplinks import Uplink, UplinkSender
+from hopsight_lab.cli import sandbox
 
 
 def test_the_demo_asks_for_etcd_before_it_compiles_and_in_words_that_need_no_checkout(monkeypatch) -> None:

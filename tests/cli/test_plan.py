@@ -10,7 +10,7 @@ from typer.testing import CliRunner
 
 from hopsight.base.inputs import BadInput
 from hopsight.cli.main import app
-from hopsight.cli.sandbox import on_topology
+from hopsight_lab.cli.sandbox import on_topology
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation

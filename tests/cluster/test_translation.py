@@ -12,7 +12,7 @@ from hopsight.base.controls import Applied
 from hopsight.cluster.messages import CROSSING, LOSS, SORTS, TALLIES, Evidence, Orders
 from hopsight.cluster.versions import Version, Versions
 from hopsight.ledger.applied import STEPS_KEPT, _descent
-from hopsight.localizer.cell import site_of
+from hopsight.localizer.cells.cell import site_of
 from hopsight.plan.rounds import NICS, RACKS, SEGMENT, SWITCHES, Avoided, segment
 from hopsight.plan.site import Site
 from hopsight.prober.prober import Prober

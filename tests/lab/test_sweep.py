@@ -9,8 +9,8 @@ import pytest
 from typer.testing import CliRunner
 
 from hopsight.base.inputs import BadInput
-from hopsight.cli.sweep import app
 from hopsight_lab.checks.catalogue import Problem
+from hopsight_lab.cli.sweep import app
 from hopsight_lab.scenario.schema import SwitchFault, load_scenario
 from hopsight_lab.sim import pool, report
 from hopsight_lab.sim.findings import Findings, Timing

@@ -5,9 +5,7 @@ import time
 import numpy as np
 import pytest
 
-from hopsight.api.repair.verify_plan import id_at
 from hopsight.api.retention import Retention
-from hopsight.api.tracker import Tracker
 from hopsight.base.records import Coverage, Tally
 from hopsight.base.repairs import Label, LabelImport, Verification
 from hopsight.ledger import ages, keys
@@ -19,6 +17,8 @@ from hopsight.ledger.repairs import verifications
 from hopsight.ledger.repairs.labels import LabelStore
 from hopsight.ledger.repairs.stretch import SWITCH, Stretch
 from hopsight.ledger.repairs.timeline import TimelineStore
+from hopsight.repair.verify_plan import id_at
+from hopsight.status.tracker import Tracker
 from tests.ledger.conftest import wrong_clock
 from tests.ledger.test_going_back import back_up, restore
 

@@ -11,7 +11,7 @@ from hopsight.base.records import MAX_BATCH, Intent, Outcome, Seal, batch_id, ep
 from hopsight.ledger import keys
 from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.etcd.calls import get, put
-from hopsight.localizer.alerts import AlertWriter
+from hopsight.localizer.alerts.writer import AlertWriter
 
 pytestmark = pytest.mark.cluster
 

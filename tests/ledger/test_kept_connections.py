@@ -14,7 +14,7 @@ import pytest
 from hopsight.ledger.etcd import calls as etcd
 from hopsight.ledger.etcd.calls import Member, rpc
 from hopsight.ledger.etcd.channels import UNACKNOWLEDGED_MS, CallFailed, CallTimedOut
-from hopsight_lab.linux import namespaces
+from hopsight_lab.network import namespaces
 
 OBSTACLE = namespaces.missing(["tc"])
 PATIENCE_S = 20

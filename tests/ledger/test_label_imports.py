@@ -8,11 +8,11 @@ from functools import partial
 
 import pytest
 
-from hopsight.api.repair.past_labels import spells_of
 from hopsight.base.repairs import Label, LabelImport
 from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable
 from hopsight.ledger.repairs import labels
 from hopsight.ledger.repairs.labels import LabelStore
+from hopsight.repair.past_labels import spells_of
 
 pytestmark = pytest.mark.cluster
 

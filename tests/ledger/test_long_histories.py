@@ -13,7 +13,6 @@ from random import Random
 import pytest
 
 from hopsight.api.retention import Retention
-from hopsight.api.tracker import Tracker
 from hopsight.base.controls import Applied, Change, Controls, Place, Signed
 from hopsight.base.records import AlertEvent
 from hopsight.base.repairs import Verification
@@ -25,6 +24,7 @@ from hopsight.ledger.repairs import verifications
 from hopsight.ledger.repairs.labels import LabelStore
 from hopsight.ledger.store import backup
 from hopsight.ledger.store.backup_contents import contents_of
+from hopsight.status.tracker import Tracker
 from hopsight.topology.load import build_fabric
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario

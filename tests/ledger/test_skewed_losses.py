@@ -6,10 +6,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopsight.api.tracker import Tracker
 from hopsight.base.records import AlertEvent, LostWrites
 from hopsight.ledger import rollback
-from hopsight.localizer.alerts import REFRESH_S, AlertWriter
+from hopsight.localizer.alerts.writer import REFRESH_S, AlertWriter
+from hopsight.status.tracker import Tracker
 
 
 def test_the_loss_is_news_though_whoever_noted_it_is_hours_behind(start_stores, site, monkeypatch):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from hopsight.cluster.messages import SCATTERED
-from hopsight.localizer.events import Events
+from hopsight.localizer.alerts.events import Events
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN

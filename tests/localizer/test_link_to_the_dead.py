@@ -8,7 +8,7 @@ from hopsight.base.records import AlertEvent
 from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN
-from tests.localizer.test_rise_to_critical import Desk
+from tests.localizer.alerts.test_rise_to_critical import Desk
 
 SPINE, LEAF = "spine-0-0", "leaf-1-0"
 

@@ -3,7 +3,7 @@
 import pytest
 
 from hopsight.base.records import Wait
-from hopsight.localizer.events import Events
+from hopsight.localizer.alerts.events import Events
 from hopsight.localizer.evidence.known import on_port
 from hopsight.localizer.evidence.places import BY_ALL, ENTERING, LEAVING
 from hopsight.localizer.experiment.findings import Findings

@@ -3,7 +3,7 @@
 import numpy as np
 
 from hopsight.base.records import Evidence
-from hopsight.localizer.events import Events
+from hopsight.localizer.alerts.events import Events
 from hopsight.localizer.evidence.known import new_fault, on_port
 from hopsight.localizer.evidence.losses import EATEN, next_hops
 from hopsight.localizer.evidence.places import ENTERING

@@ -5,7 +5,7 @@ import fnmatch
 import numpy as np
 import pytest
 
-from hopsight.localizer.events import Events
+from hopsight.localizer.alerts.events import Events
 from hopsight.localizer.evidence.mirrors import RUN_END
 from hopsight.localizer.evidence.places import BY_PORT, ENTERING, LEAVING
 from hopsight.localizer.evidence.policers import LOOPBACKS

@@ -11,7 +11,7 @@ from hopsight.base.config import Promise
 from hopsight.base.records import AlertEvent
 from hopsight.cluster.messages import LARGE, SORTS
 from hopsight.ledger.remembered import Fact, Memory
-from hopsight.localizer.events import SIGNED, Events
+from hopsight.localizer.alerts.events import SIGNED, Events
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.facts import Facts
 from hopsight.localizer.evidence.known import ANY

@@ -8,9 +8,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from hopsight.api.coverage import Picture, Reading
 from hopsight.base.records import Coverage
 from hopsight.localizer import node, process
+from hopsight.status.coverage import Picture, Reading
 from hopsight.topology.reload import TopologyWatch
 from hopsight_lab.cluster.ports import Ports
 from hopsight_lab.fleet.growth import grown_scenario

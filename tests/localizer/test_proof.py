@@ -6,7 +6,7 @@ import pytest
 from false_alarm_budget import Thresholds, probes_allowed
 
 from hopsight.base.records import AlertEvent, Wait
-from hopsight.localizer.events import Events
+from hopsight.localizer.alerts.events import Events
 from hopsight.localizer.evidence.known import ANY, FAULT
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT

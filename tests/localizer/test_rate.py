@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from hopsight.base.records import Loss, Part
-from hopsight.localizer.events import Events
+from hopsight.localizer.alerts.events import Events
 from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN

@@ -1,6 +1,6 @@
 """An alert lists as ruled out only the causes that the check set against its fault."""
 
-from hopsight.localizer.events import Events
+from hopsight.localizer.alerts.events import Events
 from hopsight.localizer.inference.patterns import OUTAGE
 from hopsight.localizer.search.trial import Aim
 

@@ -7,7 +7,7 @@ import pytest
 
 from hopsight.base.config import Promise
 from hopsight.cluster.shadows import LONE, SENT, SHADOW, Shadowed
-from hopsight.localizer.cell import edge_of, site_of
+from hopsight.localizer.cells.cell import edge_of, site_of
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.shadows.vouched import weigh_as_sighted

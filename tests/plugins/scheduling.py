@@ -28,7 +28,7 @@ from xdist.workermanage import WorkerController
 
 DURATIONS = Path(__file__).parents[1] / "durations.json"
 SHORT_S = 5  # a test that takes less is not recorded
-IN_VIRTUAL_TIME = ("tests/lab/sim/", "tests/localizer/", "tests/api/repair/test_simulated.py")
+IN_VIRTUAL_TIME = ("tests/lab/sim/", "tests/localizer/", "tests/repair/test_simulated.py")
 OF_STORES = "tests/ledger/store/"
 # For a test marked `cluster` but not `cores`: with stores and api nodes only; and if its module starts a whole Cluster.
 FEW_NODES_CORES, ALL_NODES_CORES = 2, 4

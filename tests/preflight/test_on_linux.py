@@ -16,10 +16,11 @@ from hopsight.base.inputs import read_model
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 from hopsight.wire.probe import MTU
 from hopsight_lab.cluster.local import CONFIG, wait_until_ready
-from hopsight_lab.linux import bgp, clos, namespaces
-from hopsight_lab.linux.namespaces import inside, shell
+from hopsight_lab.linux import bgp, clos
 from hopsight_lab.linux.site import PROBER, TOPOLOGY, LinuxSite, linux_topology
+from hopsight_lab.network import namespaces
 from hopsight_lab.network.clos import mac_of
+from hopsight_lab.network.namespaces import inside, shell
 
 OBSTACLE = namespaces.missing(clos.PROGRAMS)
 pytestmark = pytest.mark.skipif(bool(OBSTACLE), reason=f"no Linux Clos here: {OBSTACLE}")

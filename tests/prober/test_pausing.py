@@ -4,8 +4,8 @@ import time
 
 import pytest
 
-from hopsight.api.schema import ProbingRequest
 from hopsight.plan.deadlines import CONTROLS_S
+from hopsight.status.schema import ProbingRequest
 from hopsight_lab.cluster.local import Cluster
 from hopsight_lab.scenario.schema import Scenario
 

@@ -6,13 +6,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopsight.api.tracker import Tracker
 from hopsight.base.config import Security, Tls
 from hopsight.ledger.store.advice import ask_about_tls, ask_for_advice
 from hopsight.ledger.store.reports import serve_reports
 from hopsight.ledger.store.rules import Report
 from hopsight.security import keys, tls
 from hopsight.security.expiry import expiry_times
+from hopsight.status.tracker import Tracker
 from hopsight.topology.load import load_fabric
 from hopsight_lab.cluster.ports import Ports
 from hopsight_lab.network.clos import topology_of

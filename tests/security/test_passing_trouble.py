@@ -6,13 +6,13 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.api import tracker
 from hopsight.api.metrics import Scrape
 from hopsight.base.config import Config
 from hopsight.ledger.etcd.channels import CallFailed
 from hopsight.ledger.store import comparison
 from hopsight.ledger.store.node import Node
 from hopsight.security import keys, tokens
+from hopsight.status import tracker
 
 
 @pytest.fixture

@@ -10,14 +10,14 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from hopsight.api import tracker as tracking
-from hopsight.api.coverage import STALE_AFTER_S
 from hopsight.base.controls import Controls
 from hopsight.base.records import Coverage, Publication
 from hopsight.cluster import node as runtime
 from hopsight.cluster.liveness import AWAITED_S, HEARTBEAT_S, Liveness
 from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
 from hopsight.ledger.client import LedgerUnavailable
+from hopsight.status import tracker as tracking
+from hopsight.status.coverage import STALE_AFTER_S
 
 STEP_S, AT, END = 0.125, 20.0, 60.0
 

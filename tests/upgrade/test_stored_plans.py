@@ -11,10 +11,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from hopsight.api import fabrics
 from hopsight.api.targets import Targets
 from hopsight.ledger import topologies
 from hopsight.plan.rounds import Plan, routing_of
+from hopsight.status import fabrics
 from hopsight.topology.load import load_fabric
 
 SAMPLES = {

@@ -5,10 +5,10 @@ import tarfile
 from pathlib import Path
 from types import SimpleNamespace
 
-from hopsight.api.notify.recoveries import Message
-from hopsight.api.notify.signing import signed_headers
 from hopsight.base.records import AlertEvent, Part
 from hopsight.ledger.alerts.deliveries import Deliveries, Progress, Rejected, Spilled
+from hopsight.notify.recoveries import Message
+from hopsight.notify.signing import signed_headers
 
 
 def test_the_repeat_has_the_id_that_the_release_gave_it() -> None:

@@ -15,7 +15,7 @@ from hopsight.wire.tap import BLOCK_BYTES, ONLY_GRE, Tap, only_tcp_port
 from hopsight.wire.trains import Refused, pack, unpack
 from hopsight.wire.uplinks import LINK_CHECK_S, Uplink, UplinkSender
 from hopsight.wire.xdp.port import SIOCETHTOOL
-from hopsight_lab.linux import namespaces
+from hopsight_lab.network import namespaces
 
 OBSTACLE = namespaces.missing([])
 pytestmark = pytest.mark.skipif(bool(OBSTACLE), reason=str(OBSTACLE))

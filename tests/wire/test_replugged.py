@@ -9,7 +9,7 @@ from scapy.layers.inet import IP
 from hopsight.wire.tap import BLOCK_BYTES, ONLY_GRE, Tap
 from hopsight.wire.trains import pack, unpack
 from hopsight.wire.uplinks import LINK_CHECK_S, Uplink, UplinkSender
-from hopsight_lab.linux import namespaces
+from hopsight_lab.network import namespaces
 
 OBSTACLE = namespaces.missing([])
 pytestmark = pytest.mark.skipif(bool(OBSTACLE), reason=str(OBSTACLE))

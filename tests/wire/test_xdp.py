@@ -25,7 +25,7 @@ from hopsight.wire.xdp import opening, port, program, sender
 from hopsight.wire.xdp.opening import open_port
 from hopsight.wire.xdp.program import mirror_copies, replies_to
 from hopsight.wire.xdp.sender import XdpSender
-from hopsight_lab.linux import namespaces
+from hopsight_lab.network import namespaces
 
 OBSTACLE = namespaces.missing(["tc"])
 pytestmark = pytest.mark.skipif(bool(OBSTACLE), reason=str(OBSTACLE))

@@ -4,9 +4,9 @@ from collections.abc import Sequence
 
 import pyarrow as pa
 
-from hopsight.api.wording import describe_fault
 from hopsight.base.records import AlertEvent
 from hopsight.ledger.alerts.state import Alert
+from hopsight.status.wording import describe_fault
 
 COLUMNS = pa.schema(
     {"event": pa.string(), "summary": pa.string(), "is_raised": pa.bool_(), "is_worst": pa.bool_(), "alert": pa.int64()}

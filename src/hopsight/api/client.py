@@ -16,7 +16,14 @@ import pyarrow as pa
 from pydantic import HttpUrl
 
 from hopsight.api import arrow
-from hopsight.api.schema import (
+from hopsight.api.sql_answers import QUERY_S, QueryAnswer
+from hopsight.base.config import Config, is_loopback_host
+from hopsight.base.inputs import BadInput
+from hopsight.base.records import MAINTENANCE_S, AlertEvent, Maintenance
+from hopsight.ledger.outcomes import Selection
+from hopsight.plan.deadlines import CONFIRM_AFTER_S
+from hopsight.security import tls
+from hopsight.status.schema import (
     AS_OF_HEADER,
     Acknowledgement,
     AlertPage,
@@ -32,13 +39,6 @@ from hopsight.api.schema import (
     TopologyReport,
     WentBackReport,
 )
-from hopsight.api.sql_answers import QUERY_S, QueryAnswer
-from hopsight.base.config import Config, is_loopback_host
-from hopsight.base.inputs import BadInput
-from hopsight.base.records import MAINTENANCE_S, AlertEvent, Maintenance
-from hopsight.ledger.outcomes import Selection
-from hopsight.plan.deadlines import CONFIRM_AFTER_S
-from hopsight.security import tls
 
 ALERT_POLL_S, STOP_CHECK_S = 5.0, 0.25
 # How long past its due time an answer may be, before the next node is asked.

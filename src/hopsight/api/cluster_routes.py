@@ -3,23 +3,14 @@
 import asyncio
 import hmac
 from collections.abc import Callable, Mapping
-from contextlib import suppress
 
 from fastapi import Request, Response
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from hopsight.base.config import Config
-from hopsight.base.inputs import BadInput
-from hopsight.security.tokens import cluster_token
+from hopsight.security.tokens import token_of
 
 Handler = Callable[[Request, bytes], Response]
-
-
-def token_of(config: Config) -> str:
-    """Empty on a machine that lacks the secret. Its api node then serves no other node, and asks none."""
-    with suppress(BadInput):
-        return cluster_token(config.secret())
-    return ""
 
 
 class ClusterRoutes:

@@ -1,6 +1,6 @@
 """Every role's metrics for Prometheus, gathered when an api node is scraped, so that they cost nothing otherwise.
 
-Those of the fabric are in repair/series.py. What cannot be known just now is left out, never guessed.
+Those of the fabric are in api/series.py. What cannot be known just now is left out, never guessed.
 """
 
 from collections import Counter
@@ -14,9 +14,6 @@ from prometheus_client import ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from hopsight.api.counters import COUNTERS, GAUGES, TIMES
-from hopsight.api.coverage import LEFT_OUT, Picture
-from hopsight.api.notify.notifier import Notifier
-from hopsight.api.schema import Status
 from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import Notice, Severity
@@ -25,7 +22,10 @@ from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.store.reports import ask
+from hopsight.notify.notifier import Notifier
 from hopsight.security import tls
+from hopsight.status.coverage import LEFT_OUT, Picture
+from hopsight.status.schema import Status
 
 MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 

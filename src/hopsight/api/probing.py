@@ -10,10 +10,10 @@ from fastapi import APIRouter, Depends, FastAPI, HTTPException, Response
 from hopsight.api.auth import Caller
 from hopsight.api.readers.turns import LISTS
 from hopsight.api.routes import ApiNode, AsOf, Node, problems
-from hopsight.api.schema import AS_OF_HEADER, ProbingReport, ProbingRequest
 from hopsight.base.controls import Change, Controls, Place, TooManyRules
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.plan.deadlines import CONFIRM_AFTER_S
+from hopsight.status.schema import AS_OF_HEADER, ProbingReport, ProbingRequest
 
 NOT_STORED = "the change may not be stored, but while the ledger is away no probe leaves; ask again once it is back"
 

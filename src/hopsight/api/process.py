@@ -10,21 +10,13 @@ from contextlib import ExitStack, closing
 import uvicorn
 
 from hopsight.api.cluster_routes import ClusterRoutes
-from hopsight.api.fabrics import Fabrics
-from hopsight.api.gnmi.watch import SwitchWatch
-from hopsight.api.notify import relay
-from hopsight.api.notify.notifiers import notifiers_for
-from hopsight.api.notify.relay import Relay
 from hopsight.api.probing import with_probing
 from hopsight.api.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.api.readers.protocol import BoundedProtocol
 from hopsight.api.repair.app import with_repair
-from hopsight.api.repair.keeper import RepairKeeper
 from hopsight.api.retention import Retention
 from hopsight.api.routes import ApiNode, create_app, served
-from hopsight.api.stand_in.stand_in import StandIn
 from hopsight.api.topology import with_topology
-from hopsight.api.tracker import Tracker
 from hopsight.api.web.routes import with_console
 from hopsight.base.config import Config, split_address
 from hopsight.cluster.stand_in import FOLDER
@@ -32,8 +24,16 @@ from hopsight.cluster.topology_cache import CachedTopology
 from hopsight.ledger.archive import archiver
 from hopsight.ledger.client import Ledger
 from hopsight.ledger.history import History
+from hopsight.notify import relay
+from hopsight.notify.notifiers import notifiers_for
+from hopsight.notify.relay import Relay
+from hopsight.repair.gnmi.watch import SwitchWatch
+from hopsight.repair.keeper import RepairKeeper
 from hopsight.security import tls
 from hopsight.security.expiry import expiry_times
+from hopsight.stand_in.stand_in import StandIn
+from hopsight.status.fabrics import Fabrics
+from hopsight.status.tracker import Tracker
 from hopsight.topology.reload import start_over
 
 THREAD_SWITCH_S = 0.001  # a notification takes the interpreter back from busy readers some dozens of times

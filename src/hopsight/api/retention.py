@@ -5,7 +5,6 @@ from contextlib import suppress
 
 import structlog
 
-from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
 from hopsight.base.records import LONGEST_MAINTENANCE_S
 from hopsight.ledger import ages
@@ -16,6 +15,7 @@ from hopsight.ledger.repairs import verifications
 from hopsight.ledger.repairs.labels import REMOVED_KEPT_S, LabelStore
 from hopsight.ledger.repairs.timeline import LONGEST_OVERSTAY_S, TimelineStore
 from hopsight.ledger.repairs.works import forget_old_works
+from hopsight.status.tracker import Tracker
 
 log = structlog.get_logger()
 

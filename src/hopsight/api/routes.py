@@ -19,8 +19,6 @@ from starlette.types import ASGIApp
 
 from hopsight.api import arrow, metrics
 from hopsight.api.auth import DOCUMENTED, Auth, Caller, LocalAuth
-from hopsight.api.coverage import WHY_LEFT_OUT, Picture
-from hopsight.api.notify.notifier import Notifier
 from hopsight.api.readers.feeds import AlertFeed, OutcomeFeed
 from hopsight.api.readers.followers import MAX_WAIT_S, MOST_EVENTS, Followers
 from hopsight.api.readers.long_bodies import LabelLimit
@@ -36,25 +34,8 @@ from hopsight.api.readers.turns import (
     PICTURES,
 )
 from hopsight.api.readers.unsent import UnsentLimit
-from hopsight.api.repair.keeper import RepairKeeper
-from hopsight.api.repair.patterns import most_names
-from hopsight.api.repair.series import FabricSeries
-from hopsight.api.schema import (
-    Acknowledgement,
-    AlertPage,
-    CoverageReport,
-    HoleReport,
-    OpenAlerts,
-    ProbeReport,
-    Problem,
-    Status,
-    SwitchCoverage,
-    SwitchReport,
-    WentBackReport,
-)
-from hopsight.api.stand_in.stand_in import StandIn
+from hopsight.api.series import FabricSeries
 from hopsight.api.trace import trace
-from hopsight.api.tracker import Tracker
 from hopsight.base.config import Config
 from hopsight.base.logs import end_process
 from hopsight.base.records import AlertEvent
@@ -67,7 +48,26 @@ from hopsight.ledger.etcd.calls import RequestTooLarge
 from hopsight.ledger.history import History, NotOpen
 from hopsight.ledger.lineage import CURSOR_PATTERN, BadCursor, Lineage, WentBack
 from hopsight.ledger.outcomes import Selection
+from hopsight.notify.notifier import Notifier
+from hopsight.repair.keeper import RepairKeeper
+from hopsight.repair.patterns import most_names
 from hopsight.security.tokens import Roster
+from hopsight.stand_in.stand_in import StandIn
+from hopsight.status.coverage import WHY_LEFT_OUT, Picture
+from hopsight.status.schema import (
+    Acknowledgement,
+    AlertPage,
+    CoverageReport,
+    HoleReport,
+    OpenAlerts,
+    ProbeReport,
+    Problem,
+    Status,
+    SwitchCoverage,
+    SwitchReport,
+    WentBackReport,
+)
+from hopsight.status.tracker import Tracker
 from hopsight.topology.fabric import Fabric
 
 _STATUS_CODES = {

@@ -12,12 +12,12 @@ from fastapi import APIRouter, Depends, FastAPI, HTTPException, Query, Request, 
 from hopsight.api.auth import Caller
 from hopsight.api.readers.turns import LISTS, Queue
 from hopsight.api.routes import ApiNode, AsOf, Node, problems
-from hopsight.api.schema import AS_OF_HEADER, TopologyReport
 from hopsight.api.topology_worker import TopologyWorker, WorkerFailed
 from hopsight.base.controls import Applied, Signed
 from hopsight.base.inputs import BadInput
 from hopsight.ledger import applied
 from hopsight.ledger.client import Overtaken
+from hopsight.status.schema import AS_OF_HEADER, TopologyReport
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.replace import MOST_REMOVED
 from hopsight.topology.steps import is_small_step

@@ -2,9 +2,9 @@
 
 from collections.abc import Callable, Iterable
 
-from hopsight.api.schema import Hop, ProbeReport
 from hopsight.base.records import AlertEvent, Evidence, Seal
 from hopsight.ledger.outcomes import outcome_of
+from hopsight.status.schema import Hop, ProbeReport
 from hopsight.topology.fabric import Fabric
 
 

@@ -224,7 +224,7 @@ class AlertEvent(Part, _Heading):
 
     @property
     def is_of_group(self) -> bool:
-        """Whether it is only filed under its switch, and nothing has been proved of that: see localizer/groups.py."""
+        """Whether it is only filed under its switch, and nothing has been proved of that: see alerts/groups.py."""
         return self.either is not None and not self.signature
 
     @property

@@ -9,12 +9,12 @@ from rich.text import Text
 
 from hopsight.api.client import ApiUnavailable, Client, Refused
 from hopsight.api.repair.client import RepairClient
-from hopsight.api.repair.drain_schema import DrainReport, WorksReport
-from hopsight.api.repair.schema import BetweenReport, DelayTable, Event, Impact, NicReport, PortState, TimelineReport
-from hopsight.api.repair.verify_schema import VerifyReport
-from hopsight.api.wording import counted, duration, listed, percent
 from hopsight.cli.display import day_and_time, say
 from hopsight.cli.tables import printable
+from hopsight.repair.drain_schema import DrainReport, WorksReport
+from hopsight.repair.schema import BetweenReport, DelayTable, Event, Impact, NicReport, PortState, TimelineReport
+from hopsight.repair.verify_schema import VerifyReport
+from hopsight.status.wording import counted, duration, listed, percent
 
 NAMES_SHOWN = 12
 _STYLES = dict.fromkeys(("network", "unsafe", "failed"), "bold red") | dict.fromkeys(

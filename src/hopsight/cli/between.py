@@ -38,7 +38,7 @@ def hosts_given(hosts: list[str] | None, file: Path | None) -> list[str]:
 
 
 def _times(*texts: str) -> list[str]:
-    from hopsight.api.repair.times import for_another_machine
+    from hopsight.repair.times import for_another_machine
 
     try:
         return [*map(for_another_machine, texts)]

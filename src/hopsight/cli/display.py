@@ -12,8 +12,12 @@ from rich.status import Status as Spinner
 from rich.text import Text
 
 from hopsight.api.counters import TIMES
-from hopsight.api.schema import CoverageReport, Hop, ProbeReport, Status, SwitchReport
-from hopsight.api.wording import (
+from hopsight.base.records import AlertEvent, Notice, Part
+from hopsight.base.repairs import Work
+from hopsight.cli.tables import printable
+from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
+from hopsight.status.schema import CoverageReport, Hop, ProbeReport, Status, SwitchReport
+from hopsight.status.wording import (
     STALE,
     describe_arms,
     describe_congestion,
@@ -23,10 +27,6 @@ from hopsight.api.wording import (
     describe_place,
     describe_servers,
 )
-from hopsight.base.records import AlertEvent, Notice, Part
-from hopsight.base.repairs import Work
-from hopsight.cli.tables import printable
-from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
 
 if TYPE_CHECKING:
     from hopsight.analyzer.decode import Copy, HopPath

@@ -17,7 +17,7 @@ from hopsight.cli.probing import By, Note
 from hopsight.cli.queries import LOCAL_CONFIG, Apis, AsJson, ConfigFile, connect, login_name
 
 if TYPE_CHECKING:
-    from hopsight.api.repair.schema import LabelReport
+    from hopsight.repair.schema import LabelReport
 
 app = typer.Typer(help="Give hosts labels such as team=search or job=4711.", no_args_is_help=True)
 
@@ -31,8 +31,8 @@ AllowRemovals = Annotated[
 
 
 def _show(label: "LabelReport") -> None:
-    from hopsight.api.wording import counted, listed
     from hopsight.cli import display
+    from hopsight.status.wording import counted, listed
 
     unknown = f"; not probed: {listed(label.unknown_hosts)}" * bool(label.unknown_hosts)
     display.say(
@@ -52,7 +52,7 @@ def set_label(
 ) -> None:
     """Give a label to these hosts, and to no others."""
     from hopsight.api.repair.client import RepairClient
-    from hopsight.api.repair.schema import LabelRequest
+    from hopsight.repair.schema import LabelRequest
 
     name, fields = checked(name), {"hosts": hosts_given(hosts, file), "by": by or login_name(), "note": note}
     asked = validate(fields, LabelRequest, "labels")
@@ -123,8 +123,8 @@ def _replace(
     """All of the labels change at once, or none does."""
     from hopsight.api.client import Missing
     from hopsight.api.repair.client import RepairClient
-    from hopsight.api.repair.schema import ImportCommit, ImportRequest, LabelRequest
-    from hopsight.api.wording import listed
+    from hopsight.repair.schema import ImportCommit, ImportRequest, LabelRequest
+    from hopsight.status.wording import listed
 
     if not (wanted := {name: hosts for name, hosts in labels.items() if name.partition("=")[2]}):
         raise BadInput("no host has a value for any key, so nothing was changed")

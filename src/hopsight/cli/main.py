@@ -3,7 +3,9 @@
 import io
 import os
 import sys
+from importlib import import_module
 from importlib.metadata import version
+from importlib.util import find_spec
 from typing import Annotated
 
 import typer
@@ -11,14 +13,10 @@ import typer
 from hopsight.base.inputs import BadInput
 from hopsight.cli import (
     between,
-    drill,
-    fleet,
     gear,
     inventory,
     keys,
-    lab,
     labels,
-    local,
     maintenance,
     plan,
     preflight,
@@ -26,9 +24,7 @@ from hopsight.cli import (
     queries,
     repair,
     roles,
-    simulate,
     stores,
-    sweep,
     switches,
     topology,
 )
@@ -50,16 +46,12 @@ app.add_typer(topology.app, name="topology", rich_help_panel=gear.PANEL)
 app.add_typer(inventory.app)
 app.add_typer(switches.app)
 app.add_typer(preflight.app)
-app.add_typer(local.app)
-app.add_typer(drill.app)
-app.add_typer(simulate.app)
-app.add_typer(sweep.app, name="sweep", rich_help_panel=drill.PANEL)
+if find_spec("hopsight_lab"):  # a plug-in, without which the product runs
+    import_module("hopsight_lab.cli.commands").add_to(app)
 app.add_typer(plan.app)
 app.add_typer(roles.app)
 app.add_typer(stores.app)
 app.add_typer(keys.app, name="keys")
-app.add_typer(lab.app, name="lab")
-app.add_typer(fleet.app, name="fleet")
 
 
 def _print_version(is_asked: bool) -> None:

@@ -8,7 +8,7 @@ from hopsight.base.inputs import BadInput, validate
 from hopsight.cli.queries import LOCAL_CONFIG, Apis, AsJson, ConfigFile, connect, login_name
 
 if TYPE_CHECKING:
-    from hopsight.api.repair.drain_schema import WorksRequest
+    from hopsight.repair.drain_schema import WorksRequest
 
 app = typer.Typer(help="Keep switches and links from paging while they are worked on.", no_args_is_help=True)
 
@@ -26,7 +26,7 @@ def checked(parts: list[str]) -> list[str]:
 
 
 def request_for(parts: list[str], by: str | None, note: str, hours: float, force: bool) -> "WorksRequest":
-    from hopsight.api.repair.drain_schema import WorksRequest
+    from hopsight.repair.drain_schema import WorksRequest
 
     fields = {"parts": checked(parts), "by": by or login_name(), "note": note, "for_s": hours * 3600, "force": force}
     return validate(fields, WorksRequest, "maintenance")

@@ -9,7 +9,7 @@ from hopsight.base.inputs import validate
 from hopsight.cli.queries import LOCAL_CONFIG, Apis, AsJson, ConfigFile, connect, login_name
 
 if TYPE_CHECKING:
-    from hopsight.api.schema import ProbingReport
+    from hopsight.status.schema import ProbingReport
 
 app = typer.Typer(help="Pause probing, or limit it by pod, rack or host. In effect within 2 s.", no_args_is_help=True)
 
@@ -21,7 +21,7 @@ Note = Annotated[str, typer.Option(help="Why.")]
 
 
 def _change(action: str, by: str | None, apis: list[str] | None, config_file: Path, **fields: object) -> None:
-    from hopsight.api.schema import ProbingRequest
+    from hopsight.status.schema import ProbingRequest
 
     given = {name: value for name, value in fields.items() if value is not None}
     asked = validate({"action": action, "by": by or login_name(), **given}, ProbingRequest, "probing")
@@ -30,8 +30,8 @@ def _change(action: str, by: str | None, apis: list[str] | None, config_file: Pa
 
 
 def _show_controls(report: "ProbingReport") -> None:
-    from hopsight.api.wording import describe_rule
     from hopsight.cli import display
+    from hopsight.status.wording import describe_rule
 
     if paused := report.paused:
         display.say(f"Probing is paused since {display.day_and_time(paused.at)}, {paused.signature}.")
@@ -97,8 +97,8 @@ def only(
 @app.command()
 def show(apis: Apis = None, config_file: ConfigFile = LOCAL_CONFIG, as_json: AsJson = False) -> None:
     """Show whether probing is paused, the rules, and who changed what."""
-    from hopsight.api.wording import describe_change
     from hopsight.cli import display
+    from hopsight.status.wording import describe_change
 
     with connect(apis, config_file) as client:
         report = client.probing()

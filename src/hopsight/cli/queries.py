@@ -17,8 +17,8 @@ from hopsight.base.inputs import BadInput, validate
 
 if TYPE_CHECKING:
     from hopsight.api.client import Client
-    from hopsight.api.schema import OpenAlerts
     from hopsight.base.records import AlertEvent, Notice
+    from hopsight.status.schema import OpenAlerts
 
 app = typer.Typer()
 
@@ -184,8 +184,8 @@ def ack(
     as_json: AsJson = False,
 ) -> None:
     """Acknowledge a switch's open alert."""
-    from hopsight.api.schema import Signature
     from hopsight.cli import display
+    from hopsight.status.schema import Signature
 
     asked = validate({"by": by or login_name(), "note": note}, Signature, "ack")
     with connect(apis, config_file) as client:

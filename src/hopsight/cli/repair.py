@@ -66,8 +66,8 @@ def verify(
 ) -> None:
     """Is it mended? Probe one part hard. Exits 0 if it passes, 3 if it fails, and 4 if hopsight cannot say."""
     from hopsight.api.repair.client import RepairClient
-    from hopsight.api.repair.verify_schema import VerifyRequest
     from hopsight.cli import answers, display
+    from hopsight.repair.verify_schema import VerifyRequest
 
     fields = {"part": checked([part])[0], "seconds": seconds, "under": under, "by": by or login_name(), "note": note}
     asked = validate(fields, VerifyRequest, "verify")

@@ -177,8 +177,8 @@ def adopt_archive(config_file: ConfigFile) -> None:
 
 
 def _tell_what_comes_back(controls: Controls, applied: Applied | None) -> None:
-    from hopsight.api.wording import describe_rule
     from hopsight.cli.display import day_and_time, say
+    from hopsight.status.wording import describe_rule
 
     if applied and applied.number:
         say(f"it brings back the topology that was applied on {day_and_time(applied.at)}, {applied.signature}")

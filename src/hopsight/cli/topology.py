@@ -10,7 +10,7 @@ from hopsight.cli.probing import By, Note
 from hopsight.cli.queries import LOCAL_CONFIG, Apis, AsJson, ConfigFile, connect, login_name
 
 if TYPE_CHECKING:
-    from hopsight.api.schema import TopologyReport
+    from hopsight.status.schema import TopologyReport
 
 app = typer.Typer(help="Apply a topology to the whole cluster, and see which one it runs.", no_args_is_help=True)
 

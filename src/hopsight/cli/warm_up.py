@@ -24,6 +24,7 @@ from hopsight.cluster.messages import COPY, CROSSING, LOSS, LOST, SCATTERED
 from hopsight.cluster.shadows import LONE, SENT, SHADOW, Shadowed
 from hopsight.cluster.translation import segments_in
 from hopsight.ledger.differences import columns_of, fabric_from
+from hopsight.localizer.cells.true_paths import TruePaths
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.losses import ROW
@@ -34,7 +35,6 @@ from hopsight.localizer.inference.shadows import sightings, vouched
 from hopsight.localizer.inference.shadows.causes import CAUSE
 from hopsight.localizer.search import doubt
 from hopsight.localizer.search.trial import Aim, Stage, Trial
-from hopsight.localizer.true_paths import TruePaths
 from hopsight.localizer.tuning import ENOUGH
 from hopsight.localizer.watch import Watch
 from hopsight.plan.destinations import destinations

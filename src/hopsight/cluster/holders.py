@@ -1,7 +1,7 @@
 """Which localizers hold each cell, and so must get its evidence; and how a message names its cell.
 
 Each localizer says which cells it holds, and senders go by that alone. So one that holds a cell hears from every node
-that it reaches, even while the nodes differ on who is live. localizer/placement.py decides who holds what.
+that it reaches, even while the nodes differ on who is live. localizer/cells/placement.py decides who holds what.
 """
 
 import math

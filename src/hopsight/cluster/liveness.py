@@ -84,7 +84,7 @@ class Liveness:
 
     def meet(self, label: str) -> None:
         """A peer that is new, or has moved. Only a localizer relaxes, and not with a prober, whose racks move by its
-        word. A cell's holders watch each other more closely: see localizer/leadership.py."""
+        word. A cell's holders watch each other more closely: see localizer/cells/leadership.py."""
         roles = {each.partition("/")[0] for each in (label, self.label)}
         self._peers[label], self._beat_at = Peer(may_relax=LOCALIZER in roles and PROBER not in roles), -math.inf
 

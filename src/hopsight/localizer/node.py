@@ -16,13 +16,13 @@ from hopsight.cluster.holders import Holders, VersionsHeld, untagged
 from hopsight.cluster.liveness import STALE_S
 from hopsight.cluster.messages import LedgerClient, Peers, Watching, aged
 from hopsight.cluster.versions import Version, Versions
-from hopsight.localizer.cell import site_of
-from hopsight.localizer.cell_peers import CellPeers
-from hopsight.localizer.fence import CellLedgerClient, Tenure
-from hopsight.localizer.holds import Holds
+from hopsight.localizer.cells.cell import site_of
+from hopsight.localizer.cells.cell_peers import CellPeers
+from hopsight.localizer.cells.fence import CellLedgerClient, Tenure
+from hopsight.localizer.cells.holds import Holds
+from hopsight.localizer.cells.placement import Share
+from hopsight.localizer.cells.seat import Seat, SeatLedgerClient
 from hopsight.localizer.localizer import Localizer
-from hopsight.localizer.placement import Share
-from hopsight.localizer.seat import Seat, SeatLedgerClient
 from hopsight.localizer.tuning import PASS_S, PUBLISH_S
 from hopsight.plan.site import Site
 

@@ -1,7 +1,7 @@
 """Puts a localizer's views in the ledger, so that none is ever taken for newer than it is.
 
 Each view names the last revision that its writer had seen, and the ledger refuses it if another view has come since.
-So a view that a cut or a pause held up replaces no later one, and a reader can tell its age: see api/coverage.py.
+So a view that a cut or a pause held up replaces no later one, and a reader can tell its age: see status/coverage.py.
 """
 
 from dataclasses import replace

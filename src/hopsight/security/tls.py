@@ -3,7 +3,7 @@
 import ssl
 from pathlib import Path
 
-from hopsight.base.config import Https, Tls
+from hopsight.base.config import Https, Receiver, Tls
 from hopsight.base.inputs import BadInput
 
 
@@ -46,3 +46,10 @@ def _showing(files: Https, context: ssl.SSLContext) -> ssl.SSLContext:
     except OSError as error:
         raise BadInput(f"{files.certificate}, {files.key}: certificate and key: {error.strerror}") from error
     return context
+
+
+def trust_for(receiver: Receiver) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=receiver.ca_file)
+    except OSError as error:
+        raise BadInput(f"{receiver.ca_file}: ca_file: {error.strerror}") from error

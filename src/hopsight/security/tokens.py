@@ -4,6 +4,7 @@ import hashlib
 import hmac
 import secrets
 from collections.abc import Callable
+from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, NamedTuple
@@ -12,6 +13,7 @@ import structlog
 import yaml
 from pydantic import Field
 
+from hopsight.base.config import Config, read_secret
 from hopsight.base.inputs import BadInput, Strict, read_model, validate
 from hopsight.security.files import PUBLIC, changing, write_whole
 
@@ -105,3 +107,14 @@ class Roster:
         except OSError:
             return ()
         return status.st_ino, status.st_size, status.st_ctime_ns
+
+
+def bearer(token_file: Path | None) -> dict[str, str]:
+    return {"authorization": f"Bearer {read_secret(token_file, 'token_file').decode()}"} if token_file else {}
+
+
+def token_of(config: Config) -> str:
+    """Empty on a machine that lacks the secret. Its api node then serves no other node, and asks none."""
+    with suppress(BadInput):
+        return cluster_token(config.secret())
+    return ""

@@ -7,8 +7,8 @@ from pathlib import Path
 from random import Random
 from typing import NamedTuple
 
-from hopsight.api.coverage import Picture
-from hopsight.api.repair.wiring import NotFound
+from hopsight.repair.wiring import NotFound
+from hopsight.status.coverage import Picture
 from hopsight_lab.answers.desk import Desk
 from hopsight_lab.answers.draw import DURATION_S, draw
 from hopsight_lab.answers.truth import Part, Truth, part

@@ -7,26 +7,26 @@ from typing import Any, cast
 
 import numpy as np
 
-from hopsight.api.coverage import Picture
-from hopsight.api.repair import between, drains, happenings, verify_doubts
-from hopsight.api.repair.absences import absences, mitigations
-from hopsight.api.repair.drain_schema import DrainReport
-from hopsight.api.repair.labels import Labels
-from hopsight.api.repair.members import UNKNOWN, Members
-from hopsight.api.repair.parts import Parts
-from hopsight.api.repair.recorder import Recorder, Seen
-from hopsight.api.repair.schema import BetweenReport
-from hopsight.api.repair.verify_plan import plan
-from hopsight.api.repair.verify_results import LAST_COUNTS_S
-from hopsight.api.repair.verify_schema import VerifyReport, VerifyRequest
-from hopsight.api.repair.verify_verdict import judge
-from hopsight.api.repair.wiring import NotFound, Place, Wiring
 from hopsight.base.repairs import Verification, Work
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.repairs.stretch import SWITCH
 from hopsight.ledger.repairs.timeline import TimelineStore
 from hopsight.prober.errands import Errands
 from hopsight.prober.prober import Prober
+from hopsight.repair import between, drains, happenings, verify_doubts
+from hopsight.repair.absences import absences, mitigations
+from hopsight.repair.drain_schema import DrainReport
+from hopsight.repair.labels import Labels
+from hopsight.repair.members import UNKNOWN, Members
+from hopsight.repair.parts import Parts
+from hopsight.repair.recorder import Recorder, Seen
+from hopsight.repair.schema import BetweenReport
+from hopsight.repair.verify_plan import plan
+from hopsight.repair.verify_results import LAST_COUNTS_S
+from hopsight.repair.verify_schema import VerifyReport, VerifyRequest
+from hopsight.repair.verify_verdict import judge
+from hopsight.repair.wiring import NotFound, Place, Wiring
+from hopsight.status.coverage import Picture
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.nodes import Letters
 from hopsight_lab.sim.simulation import ZERO, Simulation

@@ -5,9 +5,9 @@ from dataclasses import replace
 
 import numpy as np
 
-from hopsight.api.repair.wiring import Wiring
 from hopsight.base.records import Coverage
 from hopsight.base.sightings import WENT_DOWN, WENT_UP, age_codes
+from hopsight.repair.wiring import Wiring
 
 
 def with_traffic(view: Coverage, wiring: Wiring, ages_s: Mapping[str, float] = {}) -> Coverage:

@@ -7,20 +7,20 @@ from typing import Any, NamedTuple
 import numpy as np
 from pygnmi.spec.v080 import gnmi_pb2 as pb
 
-from hopsight.api.coverage import Picture
-from hopsight.api.gnmi import cables, report
-from hopsight.api.gnmi.power import PowerHolds, is_forwarding, maybe_off
-from hopsight.api.gnmi.protocol import Protocol
-from hopsight.api.gnmi.state import Switch, by_switch, dated, views_of
-from hopsight.api.gnmi.views import Port, Views
-from hopsight.api.repair.members import Members
-from hopsight.api.repair.verify_doubts import Doubts
-from hopsight.api.repair.verify_schema import VerifyReport
-from hopsight.api.repair.wiring import Place
 from hopsight.base.gnmi_settings import Gnmi
 from hopsight.base.records import AlertEvent
 from hopsight.base.repairs import Verification
 from hopsight.ledger.alerts.state import Alert
+from hopsight.repair.gnmi import cables, report
+from hopsight.repair.gnmi.power import PowerHolds, is_forwarding, maybe_off
+from hopsight.repair.gnmi.protocol import Protocol
+from hopsight.repair.gnmi.state import Switch, by_switch, dated, views_of
+from hopsight.repair.gnmi.views import Port, Views
+from hopsight.repair.members import Members
+from hopsight.repair.verify_doubts import Doubts
+from hopsight.repair.verify_schema import VerifyReport
+from hopsight.repair.wiring import Place
+from hopsight.status.coverage import Picture
 from hopsight.topology.fabric import Fabric
 from hopsight_lab.answers.desk import Desk
 from hopsight_lab.gnmi.agents import Agents

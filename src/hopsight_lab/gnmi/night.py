@@ -8,9 +8,9 @@ from pathlib import Path
 from random import Random
 from typing import Any, NamedTuple
 
-from hopsight.api.coverage import Picture
-from hopsight.api.gnmi.power import maybe_off
-from hopsight.api.gnmi.views import SOURCE
+from hopsight.repair.gnmi.power import maybe_off
+from hopsight.repair.gnmi.views import SOURCE
+from hopsight.status.coverage import Picture
 from hopsight_lab.answers.draw import NOISE
 from hopsight_lab.gnmi.desk import GnmiDesk, Page
 from hopsight_lab.gnmi.troubles import LIES, Trouble

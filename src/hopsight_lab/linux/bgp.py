@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterable
 
 from hopsight.topology.schema import Switch, TopologyFile
-from hopsight_lab.linux.namespaces import NAMES, Unavailable, inside, shell
+from hopsight_lab.network.namespaces import NAMES, Unavailable, inside, shell
 
 ZEBRA, BGPD = PROGRAMS = "/usr/lib/frr/zebra", "/usr/lib/frr/bgpd"
 FIRST_AS, CONVERGED_WITHIN_S = 64512, 60.0

@@ -18,8 +18,8 @@ from hopsight.topology.rules import bonded_hosts
 from hopsight.topology.schema import Switch, TopologyFile
 from hopsight.topology.switch_setup import mirror_matches
 from hopsight_lab.linux import bgp
-from hopsight_lab.linux.namespaces import NAMES, inside, shell
 from hopsight_lab.linux.unwrap import pin_unwrapper
+from hopsight_lab.network.namespaces import NAMES, inside, shell
 
 PROGRAMS = (
     "tc",

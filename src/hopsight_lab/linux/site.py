@@ -18,8 +18,8 @@ from hopsight.ledger.store.founding import allow_first_start
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 from hopsight_lab.cluster.local import CONFIG, SECRET
 from hopsight_lab.linux.clos import MANAGEMENT, LinuxClos
-from hopsight_lab.linux.namespaces import inside, isolate, shell
 from hopsight_lab.network.clos import mac_of
+from hopsight_lab.network.namespaces import inside, isolate, shell
 
 PROBER, BORDERS, SPINES = "prober", ["west", "east"], ["spine-a", "spine-b"]
 RACKS = {f"tor-{rack}": [f"host-{rack}-{host}" for host in range(3)] for rack in range(3)}

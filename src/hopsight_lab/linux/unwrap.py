@@ -8,7 +8,7 @@ from pathlib import Path
 from hopsight.wire.bpf import bpf
 from hopsight.wire.erspan import ETHERNET_BYTES
 from hopsight.wire.layout import LAYOUTS
-from hopsight_lab.linux.namespaces import Unavailable
+from hopsight_lab.network.namespaces import Unavailable
 
 PROG_LOAD, OBJ_PIN, TC_CLASSIFIER = 5, 6, 3
 COPY, SET, LOAD_BYTE, LOAD_WORD, SKIP_UNLESS, CALL, EXIT = 0xBF, 0xB7, 0x30, 0x20, 0x56, 0x85, 0x95

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
 from typing import Any, NamedTuple
 
-from hopsight.api.repair.wiring import Wiring
+from hopsight.repair.wiring import Wiring
 from hopsight.topology.fabric import Fabric
 
 PACKETS_PER_S = 100_000

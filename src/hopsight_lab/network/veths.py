@@ -14,7 +14,7 @@ import numpy as np
 from hopsight.base.config import Config
 from hopsight.wire import tap, uplinks
 from hopsight.wire.trains import TRAIN, Packets, Refused, offsets_of
-from hopsight_lab.linux import namespaces
+from hopsight_lab.network import namespaces
 from hopsight_lab.network.ports import Gateway, Send
 
 FAR_ENDS = "fabric"

@@ -8,9 +8,6 @@ from random import Random
 import numpy as np
 
 from hopsight.analyzer.analyzer import Analyzer
-from hopsight.api import coverage as console
-from hopsight.api.mixed_views import MixedViews
-from hopsight.api.restricted import Restricted
 from hopsight.base.config import Promise, localizer_name
 from hopsight.base.records import Maintenance, Seal
 from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
@@ -20,6 +17,9 @@ from hopsight.localizer.node import LocalizerNode
 from hopsight.plan.site import Site
 from hopsight.prober.prober import Prober
 from hopsight.prober.rows import SLICE_S
+from hopsight.status import coverage as console
+from hopsight.status.mixed_views import MixedViews
+from hopsight.status.restricted import Restricted
 from hopsight.topology.load import build_fabric
 from hopsight_lab.checks.coverage import READ_AFTER_END_S
 from hopsight_lab.drill.runner import length_s

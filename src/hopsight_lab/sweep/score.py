@@ -27,7 +27,7 @@ JOBS = {
 }
 # These construct the system's roles. A commit whose roles today's cannot construct keeps its own.
 WIRING = ("simulation.py", "nodes.py", "ledger.py", "outcomes.py")
-SWEEP = "from hopsight.cli.sweep import app; app()"
+SWEEP = "from hopsight.cli.main import app; app()"
 TRIAL = """
 from hopsight_lab.sim.simulation import Simulation
 from hopsight_lab.sweep.jobs import Job, scenario_of
@@ -49,12 +49,11 @@ def check_out(commit: str, folder: Path) -> Path:
     with tarfile.open(fileobj=BytesIO(_git("archive", f"{commit}:src"))) as archive:
         archive.extractall(source)  # our own code, which is then run. Before 3.11.4 there is no `filter`
     simulator = source / "hopsight_lab/sim"
-    if not simulator.exists():
+    if not (source / "hopsight_lab/cli").exists():
         print(f"{commit} has another layout, so it runs with its own lab and checks", file=sys.stderr)
         return source
     own_wiring = {name: (simulator / name).read_bytes() for name in WIRING if (simulator / name).exists()}
     shutil.copytree(SOURCE / "hopsight_lab", source / "hopsight_lab", dirs_exist_ok=True)
-    shutil.copy(SOURCE / "hopsight/cli/sweep.py", source / "hopsight/cli")
     if _python(source, TRIAL, capture_output=True).returncode:
         print(f"{commit} runs with its own {', '.join(own_wiring)}, and today's lab otherwise", file=sys.stderr)
         for name, text in own_wiring.items():
@@ -65,7 +64,7 @@ def check_out(commit: str, folder: Path) -> Path:
 
 
 def sweep(source: Path, specs: list[str], out: Path, cpu_limit_s: int) -> None:
-    if _python(source, SWEEP, "run", "--quiet", f"--cpu-limit={cpu_limit_s}", str(out), *specs).returncode:
+    if _python(source, SWEEP, "sweep", "run", "--quiet", f"--cpu-limit={cpu_limit_s}", str(out), *specs).returncode:
         raise BadInput(f"the sweep of {source} did not finish")
 
 

@@ -6,21 +6,21 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from hopsight.api.coverage import Picture, Reading
-from hopsight.api.repair import happenings
-from hopsight.api.repair.labels import Labels
-from hopsight.api.repair.slow_racks import SlowRacks
-from hopsight.api.repair.wiring import Wiring
 from hopsight.api.web.schema import HostView
 from hopsight.api.web.topology_index import TopologyIndex
 from hopsight.api.web.views import Views
 from hopsight.base.records import Coverage, Notice
-from hopsight.cli.sandbox import on_topology
 from hopsight.ledger.alerts.state import AlertState
+from hopsight.repair import happenings
+from hopsight.repair.labels import Labels
+from hopsight.repair.slow_racks import SlowRacks
+from hopsight.repair.wiring import Wiring
+from hopsight.status.coverage import Picture, Reading
 from hopsight.topology.load import build_fabric
 from hopsight_lab.answers.traffic import with_traffic
+from hopsight_lab.cli.sandbox import on_topology
 from hopsight_lab.network.clos import topology_of
-from tests.api.repair.conftest import Scene
+from tests.repair.conftest import Scene
 
 RAILS = Path(__file__).parents[3] / "drills" / "topologies" / "rail-with-spines.yaml"
 FABRIC = build_fabric(topology_of(on_topology(RAILS)))

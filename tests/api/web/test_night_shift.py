@@ -11,12 +11,12 @@ import pytest
 from playwright.sync_api import expect
 
 from hopsight.api.repair.client import RepairClient
-from hopsight.api.repair.schema import LabelRequest
-from hopsight.api.repair.wiring import Wiring
 from hopsight.base.records import AlertEvent
 from hopsight.cli.kernels import compile_all
-from hopsight.cli.sandbox import FAULT, SMALL_FABRIC
+from hopsight.repair.schema import LabelRequest
+from hopsight.repair.wiring import Wiring
 from hopsight.topology.load import load_fabric
+from hopsight_lab.cli.sandbox import FAULT, SMALL_FABRIC
 from hopsight_lab.cluster.local import Cluster
 from hopsight_lab.scenario.conditions import LinkDown
 from hopsight_lab.scenario.schema import SwitchFault

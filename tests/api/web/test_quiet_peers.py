@@ -1,12 +1,12 @@
 import numpy as np
 import pytest
 
-from hopsight.api.coverage import Picture, Reading
-from hopsight.api.curves import Curves
 from hopsight.api.web.topology_index import TopologyIndex
 from hopsight.api.web.views import Views
 from hopsight.base.records import AlertEvent, Coverage, Tally
 from hopsight.ledger.alerts.state import AlertState
+from hopsight.status.coverage import Picture, Reading
+from hopsight.status.curves import Curves
 
 
 @pytest.mark.parametrize("minutes", [2, 20])

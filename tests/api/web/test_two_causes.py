@@ -4,10 +4,10 @@ import httpx
 import pytest
 from playwright.sync_api import expect
 
-from hopsight.api.notify.pages import annotations_of
 from hopsight.base.records import Cause, Either
 from hopsight.cli.display import show_evidence
 from hopsight.ledger.alerts.state import Alert
+from hopsight.notify.pages import annotations_of
 
 pytestmark = pytest.mark.cluster
 EITHER = Either(

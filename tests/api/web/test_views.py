@@ -2,13 +2,13 @@ import numpy as np
 import pytest
 from scipy.stats import chi2
 
-from hopsight.api.coverage import Picture, Reading
-from hopsight.api.curves import MOST_POINTS, Curves
-from hopsight.api.repair.wiring import Wiring
 from hopsight.api.web.topology_index import TopologyIndex
 from hopsight.api.web.views import Views, ladders_of
 from hopsight.base.records import AlertEvent, Coverage, Evidence, Loss, Notice, Reason, Tally
 from hopsight.ledger.alerts.state import AlertState
+from hopsight.repair.wiring import Wiring
+from hopsight.status.coverage import Picture, Reading
+from hopsight.status.curves import MOST_POINTS, Curves
 from hopsight.topology.names import dotted
 from hopsight_lab.answers.traffic import with_traffic
 from tests.api.web.test_host import page_of

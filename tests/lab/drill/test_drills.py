@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from hopsight_lab.drill.runner import copies_received
-from hopsight_lab.linux import namespaces
+from hopsight_lab.network import namespaces
 from hopsight_lab.record import files
 from hopsight_lab.scenario.schema import load_scenario
 

@@ -17,7 +17,7 @@ TOPOLOGY = Path(__file__).parents[3] / "drills" / "topologies" / "empty-rack.yam
 @pytest.fixture(autouse=True)
 def without_a_cluster(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(runner._Drill, "run", lambda self: self._cluster._ports.close())
-    monkeypatch.setattr("hopsight.cli.drill.verdict", lambda out: None)
+    monkeypatch.setattr("hopsight_lab.cli.drill.verdict", lambda out: None)
     monkeypatch.setattr("signal.signal", lambda *_: None)
 
 

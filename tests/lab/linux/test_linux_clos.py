@@ -4,8 +4,9 @@ from pathlib import Path
 
 import pytest
 
-from hopsight_lab.linux import bgp, clos, namespaces
+from hopsight_lab.linux import bgp, clos
 from hopsight_lab.linux.trial import Result
+from hopsight_lab.network import namespaces
 
 OBSTACLE = namespaces.missing(clos.PROGRAMS)
 

@@ -15,8 +15,8 @@ from typer.testing import CliRunner
 from hopsight.base.config import Config, split_address
 from hopsight.base.inputs import BadInput
 from hopsight.base.lab_socket import LabError
-from hopsight.cli.lab import app
 from hopsight.wire.trains import TrainReceiver, TrainSender, pack
+from hopsight_lab.cli.lab import app
 from hopsight_lab.network import director
 from hopsight_lab.network.control import Lab
 from hopsight_lab.scenario.schema import parse_event

@@ -3,8 +3,8 @@
 import pytest
 from false_statements import with_events
 
-from hopsight.localizer.cell_peers import CellPeers
-from hopsight.localizer.placement import Share
+from hopsight.localizer.cells.cell_peers import CellPeers
+from hopsight.localizer.cells.placement import Share
 from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.findings import findings_of

@@ -46,7 +46,7 @@ def test_a_switch_that_dies_while_loopbacks_are_sent_round_it_is_called_down(kin
 def test_a_warning_does_not_become_a_page_while_its_switch_is_in_maintenance(is_hurried: bool, monkeypatch) -> None:
     """Congestion takes two proofs, and the second may or may not come before the maintenance."""
     if is_hurried:
-        monkeypatch.setattr("hopsight.localizer.alerting.Alerting._is_shown_again", lambda *_: True)
+        monkeypatch.setattr("hopsight.localizer.alerts.alerting.Alerting._is_shown_again", lambda *_: True)
     alerts = told(
         14,
         {"at": 0, "for": 4, "kind": "congestion", "switch": "tor-1-1", "direction": "down", "rate": 0.01},

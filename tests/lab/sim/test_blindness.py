@@ -2,7 +2,7 @@
 
 import pytest
 
-from hopsight.api.coverage import Picture
+from hopsight.status.coverage import Picture
 from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim import quorum

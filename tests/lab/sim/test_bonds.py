@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopsight.cli.sandbox import on_topology
 from hopsight.localizer.coverage.notices.check import Check, Finding, Rival
 from hopsight_lab.checks import evidence, load, notices
+from hopsight_lab.cli.sandbox import on_topology
 from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.findings import findings_of

@@ -9,8 +9,8 @@ import pytest
 import yaml
 from typer.testing import CliRunner
 
-from hopsight.cli.simulate import app
 from hopsight_lab.checks.catalogue import Problem
+from hopsight_lab.cli.simulate import app
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.conditions import Condition, RealGear
 from hopsight_lab.scenario.schema import ProcessFailure, Scenario, Shape, SwitchFault

@@ -9,9 +9,9 @@ import pytest
 from false_statements import with_events
 
 from hopsight.base.records import Coverage, Reason
-from hopsight.localizer.events import Events
+from hopsight.localizer.alerts.events import Events
+from hopsight.localizer.cells.seat import Seat
 from hopsight.localizer.evidence.policers import REPLIES
-from hopsight.localizer.seat import Seat
 from hopsight.topology.load import build_fabric
 from hopsight_lab.checks.catalogue import problems_in
 from hopsight_lab.network.churn import Edit, edited, steps_of

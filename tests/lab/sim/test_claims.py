@@ -2,7 +2,7 @@
 
 import pytest
 
-from hopsight.localizer.events import Events
+from hopsight.localizer.alerts.events import Events
 from hopsight_lab.checks.evidence import false_alerts
 from hopsight_lab.checks.precision import NEARLY_ALL
 from hopsight_lab.scenario.schema import Scenario

@@ -7,11 +7,11 @@ from functools import cached_property
 import numpy as np
 import pytest
 
-from hopsight.api.coverage import Picture
-from hopsight.api.schema import ProbingRequest
 from hopsight.base.controls import Change
 from hopsight.base.records import Reason
 from hopsight.plan.deadlines import CONFIRM_AFTER_S
+from hopsight.status.coverage import Picture
+from hopsight.status.schema import ProbingRequest
 from hopsight.wire.probe import IP_BYTES, IP_IN_IP
 from hopsight.wire.trains import Packets
 from hopsight_lab.scenario.schema import Scenario

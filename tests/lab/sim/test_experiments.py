@@ -2,11 +2,11 @@
 
 import pytest
 
-from hopsight.api.wording import describe_arms, describe_part
 from hopsight.base.records import AlertEvent
 from hopsight.localizer.search.orders import ARMS_SHARE, Dispatcher
 from hopsight.localizer.search.streams import Stream, Streams
 from hopsight.localizer.search.trial import Trial
+from hopsight.status.wording import describe_arms, describe_part
 from hopsight.topology.load import build_fabric
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario

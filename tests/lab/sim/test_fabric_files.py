@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.cli.sandbox import on_topology
+from hopsight_lab.cli.sandbox import on_topology
 from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.findings import CAMPAIGN_CHECKS, findings_of

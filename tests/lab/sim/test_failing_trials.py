@@ -4,7 +4,7 @@ import pytest
 from false_statements import with_events
 
 from hopsight.localizer import node
-from hopsight.localizer.alerting import Alerting
+from hopsight.localizer.alerts.alerting import Alerting
 from hopsight.localizer.search.trials import Trials
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation

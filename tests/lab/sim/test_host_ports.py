@@ -4,12 +4,12 @@ from pathlib import Path
 
 import pytest
 
-from hopsight.api.coverage import Picture
 from hopsight.api.web.topology_index import TopologyIndex
 from hopsight.api.web.views import Views
-from hopsight.cli.sandbox import on_topology
 from hopsight.ledger.alerts.state import AlertState
+from hopsight.status.coverage import Picture
 from hopsight_lab.checks.notices import notices_true
+from hopsight_lab.cli.sandbox import on_topology
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation
 from tests.api.web.test_host import page_of

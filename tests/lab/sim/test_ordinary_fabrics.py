@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 import yaml
 
-from hopsight.cli.sandbox import on_topology
+from hopsight_lab.cli.sandbox import on_topology
 from hopsight_lab.record.record import Reading, Record
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation

@@ -5,14 +5,14 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopsight.api.coverage import Picture
-from hopsight.api.notify import alertmanager
-from hopsight.api.notify.pages import Pages
-from hopsight.api.notify.posted import labels_for
 from hopsight.base.config import Alertmanager, Notify
 from hopsight.base.records import AlertEvent, Loss, LostWrites, Publication
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.lineage import Generation, Lineage
+from hopsight.notify import alertmanager
+from hopsight.notify.pages import Pages
+from hopsight.notify.posted import labels_for
+from hopsight.status.coverage import Picture
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation
 

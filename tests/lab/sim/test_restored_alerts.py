@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 import pytest
 
-from hopsight.api.coverage import Picture
 from hopsight.base.records import AlertEvent, Loss
-from hopsight.localizer.alerting import RESOLVED_BEFORE
+from hopsight.localizer.alerts.alerting import RESOLVED_BEFORE
+from hopsight.status.coverage import Picture
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import ZERO, Simulation
 

@@ -5,8 +5,8 @@ import math
 
 import pytest
 
-from hopsight.api.coverage import Picture
 from hopsight.base.records import AlertEvent
+from hopsight.status.coverage import Picture
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import ZERO, Simulation
 

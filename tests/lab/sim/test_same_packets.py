@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from hopsight.api.wording import describe_fault
+from hopsight.status.wording import describe_fault
 from hopsight.topology.schema import TopologyFile
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.network.wiring import build_tables

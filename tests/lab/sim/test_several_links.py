@@ -6,9 +6,9 @@ import pytest
 from added_details import without_added_details
 
 from hopsight.api.web.views import ladders_of
-from hopsight.api.wording import describe_fault, describe_place
 from hopsight.base.records import AlertEvent
 from hopsight.ledger.alerts.state import Alert
+from hopsight.status.wording import describe_fault, describe_place
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.findings import findings_of

@@ -3,7 +3,7 @@ prevent says only what is true of both its causes."""
 
 import pytest
 
-from hopsight.api.wording import describe_fault
+from hopsight.status.wording import describe_fault
 from hopsight_lab.checks import detection, evidence
 from hopsight_lab.record.record import Fate, Record
 from hopsight_lab.scenario.schema import Scenario

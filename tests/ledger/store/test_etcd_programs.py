@@ -5,8 +5,8 @@ import os
 import pytest
 
 from hopsight.base.inputs import BadInput
-from hopsight.cli import sandbox
 from hopsight.ledger.store import node
+from hopsight_lab.cli import sandbox
 
 
 @pytest.mark.cluster

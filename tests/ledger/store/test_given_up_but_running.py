@@ -24,7 +24,7 @@ from hopsight.ledger.store.node import Node, are_same_stores
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.store.rules import Report
 from hopsight_lab.cluster.ports import Ports
-from hopsight_lab.linux import namespaces
+from hopsight_lab.network import namespaces
 
 pytestmark = pytest.mark.cluster
 OBSTACLE = namespaces.missing([])

@@ -11,7 +11,7 @@ import pytest
 from hopsight.ledger.store import advice, sickness
 from hopsight.ledger.store.reports import ask
 from hopsight.ledger.store.rules import Report
-from hopsight_lab.linux import namespaces
+from hopsight_lab.network import namespaces
 
 OBSTACLE = namespaces.missing([])
 

@@ -1,1 +1,1 @@
-"""From an alert to a repair: who is hurt, whether a drain is safe, and whether the part is mended."""
+"""The HTTP routes and the client for `hopsight.repair`."""

@@ -5,8 +5,8 @@ from fastapi.responses import JSONResponse
 
 from hopsight.api import sql_routes
 from hopsight.api.repair import drain_routes, routes, verify_routes
-from hopsight.api.repair.patterns import BadQuestion
-from hopsight.api.repair.wiring import NotFound
+from hopsight.repair.patterns import BadQuestion
+from hopsight.repair.wiring import NotFound
 
 
 def with_repair(app: FastAPI) -> FastAPI:

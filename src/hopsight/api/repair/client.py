@@ -8,8 +8,10 @@ from typing import Any
 from urllib.parse import urlencode
 
 from hopsight.api.client import BULK_PATIENCE_S, MAX_PATIENCE_S, SLOW_PATH_PATIENCE_S, ApiUnavailable, Client, in_path
-from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, WorksReport, WorksRequest
-from hopsight.api.repair.schema import (
+from hopsight.base.inputs import BadInput
+from hopsight.base.repairs import Work
+from hopsight.repair.drain_schema import EVIDENCE_S, DrainReport, WorksReport, WorksRequest
+from hopsight.repair.schema import (
     BetweenReport,
     CounterReport,
     DelayTable,
@@ -21,10 +23,8 @@ from hopsight.api.repair.schema import (
     LabelRequest,
     TimelineReport,
 )
-from hopsight.api.repair.verify_schema import VerifyReport, VerifyRequest
-from hopsight.api.schema import AS_OF_HEADER
-from hopsight.base.inputs import BadInput
-from hopsight.base.repairs import Work
+from hopsight.repair.verify_schema import VerifyReport, VerifyRequest
+from hopsight.status.schema import AS_OF_HEADER
 from hopsight.topology import hostlist
 
 POLL_S, RESULT_OVERDUE_S = 0.5, 120.0

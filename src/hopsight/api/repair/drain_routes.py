@@ -14,21 +14,21 @@ from fastapi import APIRouter, HTTPException, Query, Request, Response
 
 from hopsight.api.auth import Caller
 from hopsight.api.readers.turns import CLIENT_GONE, LISTS, OUTSIDE, QUESTIONS
-from hopsight.api.repair.absences import absences
-from hopsight.api.repair.drain_schema import EVIDENCE_S, DrainReport, StartedMaintenance, WorksReport, WorksRequest
-from hopsight.api.repair.drains import at_last, check_drain, settled
-from hopsight.api.repair.ending import left_of_hosts, named_to_end
-from hopsight.api.repair.members import UNKNOWN, Members
-from hopsight.api.repair.parts import Parts
-from hopsight.api.repair.patterns import BadQuestion
-from hopsight.api.repair.wiring import NotFound, Place, by_its_host
 from hopsight.api.routes import ApiNode, AsOf, Node, number_of, problems
-from hopsight.api.schema import AS_OF_HEADER, MaintenanceRequest
 from hopsight.base.records import Maintenance
 from hopsight.base.repairs import Work
 from hopsight.ledger.client import UNDATED, LedgerUnavailable, Overtaken
 from hopsight.ledger.etcd.calls import LEASE_S
 from hopsight.ledger.repairs.works import MOST_PARTS, change_works, read_works
+from hopsight.repair.absences import absences
+from hopsight.repair.drain_schema import EVIDENCE_S, DrainReport, StartedMaintenance, WorksReport, WorksRequest
+from hopsight.repair.drains import at_last, check_drain, settled
+from hopsight.repair.ending import left_of_hosts, named_to_end
+from hopsight.repair.members import UNKNOWN, Members
+from hopsight.repair.parts import Parts
+from hopsight.repair.patterns import BadQuestion
+from hopsight.repair.wiring import NotFound, Place, by_its_host
+from hopsight.status.schema import AS_OF_HEADER, MaintenanceRequest
 
 BUSY = "other changes of maintenance keep coming first; ask again"
 UNCONFIRMED = "hopsight cannot say that it is safe: new probes could not be read. Ask `drain-check`."

@@ -13,13 +13,19 @@ from fastapi.responses import PlainTextResponse
 from hopsight.api import metrics
 from hopsight.api.auth import Caller
 from hopsight.api.readers.turns import LISTS, OUTSIDE, PAGES, QUESTIONS, SPANS
-from hopsight.api.repair import between, happenings, past_labels, timeline
-from hopsight.api.repair.absences import exposed_places
-from hopsight.api.repair.labels import NO_IPV6, Labels
-from hopsight.api.repair.paths import Paths
-from hopsight.api.repair.patterns import BadQuestion
-from hopsight.api.repair.port_counters import ends_of
-from hopsight.api.repair.schema import (
+from hopsight.api.routes import ApiNode, AsOf, Node, problems
+from hopsight.api.series import RackSeries
+from hopsight.base.repairs import LABEL_PATTERN, Label, LabelImport
+from hopsight.ledger.alerts.state import Alert
+from hopsight.ledger.client import LedgerUnavailable, Overtaken
+from hopsight.ledger.repairs.labels import LabelTooLarge
+from hopsight.repair import between, happenings, past_labels, timeline
+from hopsight.repair.absences import exposed_places
+from hopsight.repair.labels import NO_IPV6, Labels
+from hopsight.repair.paths import Paths
+from hopsight.repair.patterns import BadQuestion
+from hopsight.repair.port_counters import ends_of
+from hopsight.repair.schema import (
     IMPORT_ID_PATTERN,
     BetweenReport,
     CounterReport,
@@ -32,16 +38,10 @@ from hopsight.api.repair.schema import (
     LabelRequest,
     TimelineReport,
 )
-from hopsight.api.repair.series import RackSeries
-from hopsight.api.repair.times import moment_of
-from hopsight.api.repair.wiring import NotFound
-from hopsight.api.routes import ApiNode, AsOf, Node, problems
-from hopsight.api.schema import AS_OF_HEADER
-from hopsight.api.wording import listed
-from hopsight.base.repairs import LABEL_PATTERN, Label, LabelImport
-from hopsight.ledger.alerts.state import Alert
-from hopsight.ledger.client import LedgerUnavailable, Overtaken
-from hopsight.ledger.repairs.labels import LabelTooLarge
+from hopsight.repair.times import moment_of
+from hopsight.repair.wiring import NotFound
+from hopsight.status.schema import AS_OF_HEADER
+from hopsight.status.wording import listed
 
 MOST_UNKNOWN_SHOWN = 20
 SETTLE_S = 1.0  # chosen: well within a client's patience. The rest of a large import is settled after the answer

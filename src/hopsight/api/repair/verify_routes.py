@@ -7,14 +7,14 @@ from fastapi import APIRouter, HTTPException, Path
 
 from hopsight.api.auth import Caller
 from hopsight.api.readers.turns import LOOKUPS
-from hopsight.api.repair.verify_plan import plan
-from hopsight.api.repair.verify_schema import VerifyReport, VerifyRequest
-from hopsight.api.repair.verify_verdict import judge
 from hopsight.api.routes import Node, problems
-from hopsight.api.wording import listed
 from hopsight.ledger import codec
 from hopsight.ledger.repairs import verifications
 from hopsight.plan.classes import class_names
+from hopsight.repair.verify_plan import plan
+from hopsight.repair.verify_schema import VerifyReport, VerifyRequest
+from hopsight.repair.verify_verdict import judge
+from hopsight.status.wording import listed
 
 MOST_AT_ONCE = 4  # chosen: they share a quarter of the probers' allowance for follow-up
 

@@ -5,11 +5,11 @@ from collections.abc import Iterator, Mapping
 
 from hopsight.analyzer.paths import describe_probe
 from hopsight.api.web import pcapng
-from hopsight.api.wording import describe_fault
 from hopsight.base.records import AlertEvent, Evidence, Seal, batch_of
 from hopsight.plan.rounds import Plan
 from hopsight.plan.site import Site
 from hopsight.prober.writer import Writer
+from hopsight.status.wording import describe_fault
 from hopsight.topology.fabric import Fabric
 from hopsight.wire.layout import DONT_FRAGMENT, IPV6, PLAIN_IPV4, TTL, layout_of
 from hopsight.wire.probe import ACK, RST, TCP, TCP_BYTES

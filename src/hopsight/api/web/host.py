@@ -1,13 +1,12 @@
 """Is it the network? The answer for one server says what was measured, with its bound, and what was not. No I/O."""
 
-from hopsight.api.coverage import Picture
-from hopsight.api.repair.schema import BetweenReport
 from hopsight.api.web.schema import Nic
-from hopsight.api.wording import percent
 from hopsight.base.records import PORT_MEMORY_S, Notice
+from hopsight.repair.host_notices import OF_HOSTS
+from hopsight.repair.schema import BetweenReport
+from hopsight.status.coverage import Picture
+from hopsight.status.wording import percent
 
-SILENCES = "hosts_off", "hosts_silent"
-PORT_TROUBLE = "host_port_silent", "last_hop_loss"
 ANSWERS = {
     "network": "Very likely. An open alert names its own port, the switch that it is plugged into, or its uplink.",
     "port": "It may be. Probes vanish at one of its own ports: at the switch's end, in the cable, or in its NIC.",
@@ -16,17 +15,6 @@ ANSWERS = {
 }
 UNPROBED_PORTS = "It has a port whose loss is not measured, which is not listed here."
 NO_ANALYSIS = "hopsight cannot say: this api node has no ledger or no fresh analysis. Any alerts are as last known."
-OF_HOSTS = {  # the verdict `hosts`, by the kind of notice that leads to it
-    "hosts_off": "hopsight cannot say. Nothing leaves the switch for this server: it is off, or its link is dead.",
-    "hosts_silent": "hopsight cannot say. Probes get to its switch, and it answers none. A server that is down, "
-    "a firewall and a cable that drops everything all look like this.",
-    "hosts_overloaded": "The delay is likely the servers' own: its rack answers later than a switch's queue would make "
-    "it. Loss at its ports is hard to measure meanwhile.",
-}
-UNTESTED = [  # at a server's own port
-    "packets of more than 1,500 bytes, RDMA, and pause frames",
-    "loss while the server is slow to answer, and outages of its link of under 6 s, which look the same",
-]
 
 
 def notices_about(picture: Picture, host: str, nics: list[Nic]) -> list[Notice]:

@@ -5,11 +5,11 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from hopsight.api.coverage import Picture
-from hopsight.api.repair.wiring import NotFound, Place, Wiring
 from hopsight.api.web.schema import MapLink, MapNode, MapView, PortLine
 from hopsight.base.repairs import StandingQueue, Work
 from hopsight.ledger.alerts.state import AlertState
+from hopsight.repair.wiring import NotFound, Place, Wiring
+from hopsight.status.coverage import Picture
 
 MOST_DRAWN = 160  # chosen: switches; as in the page's map.js
 MOST_ABOVE = 16  # chosen: with more switches above a pod, those that link to the same ones are drawn as one

@@ -10,9 +10,7 @@ from fastapi import APIRouter, Depends, FastAPI, HTTPException, Query, Request, 
 from fastapi.responses import FileResponse
 from fastapi.staticfiles import StaticFiles
 
-from hopsight.api.coverage import WHY_LEFT_OUT
 from hopsight.api.readers.turns import FROM_MEMORY, LOOKUPS, PAST_ALERTS, QUESTIONS
-from hopsight.api.repair.wiring import Place, Wiring
 from hopsight.api.routes import Node, number_of, problems, status
 from hopsight.api.web import maps
 from hopsight.api.web.schema import (
@@ -28,12 +26,14 @@ from hopsight.api.web.schema import (
 )
 from hopsight.api.web.topology_index import TopologyIndex
 from hopsight.api.web.views import MEANINGS, Views
-from hopsight.api.wording import STALE
 from hopsight.base.inputs import BadInput
 from hopsight.base.lab_socket import LabError, ask_lab
 from hopsight.base.records import batch_of
 from hopsight.ledger.alerts.state import Alert
 from hopsight.ledger.topologies import NOT_STORED
+from hopsight.repair.wiring import Place, Wiring
+from hopsight.status.coverage import WHY_LEFT_OUT
+from hopsight.status.wording import STALE
 
 STATIC = Path(__file__).with_name("static")
 PCAPNG = "application/x-pcapng"

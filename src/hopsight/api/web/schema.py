@@ -4,11 +4,11 @@ from typing import Annotated, Literal
 
 from pydantic import BaseModel, Field
 
-from hopsight.api.repair.schema import Event
-from hopsight.api.schema import Lacking, Mitigated, Paused, Stale, State, SwitchCoverage, Untested
 from hopsight.base.inputs import Strict
 from hopsight.base.records import Either, Loss, Notice, Severity, Suspect
 from hopsight.base.repairs import StandingQueue
+from hopsight.repair.schema import Event
+from hopsight.status.schema import Lacking, Mitigated, Paused, Stale, State, SwitchCoverage, Untested
 
 AlertEvents = Annotated[int, Field(description="how far this node has read the alert feed")]
 

@@ -4,11 +4,6 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from itertools import zip_longest
 
-from hopsight.api.coverage import Picture
-from hopsight.api.curves import Curves
-from hopsight.api.repair import between
-from hopsight.api.repair.happenings import scope_of
-from hopsight.api.repair.labels import Labels
 from hopsight.api.trace import outward_hops
 from hopsight.api.web import host as host_page
 from hopsight.api.web.schema import (
@@ -24,7 +19,15 @@ from hopsight.api.web.schema import (
     SwitchView,
 )
 from hopsight.api.web.topology_index import TopologyIndex
-from hopsight.api.wording import (
+from hopsight.base.records import AlertEvent, Evidence, Loss, Reason
+from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
+from hopsight.ledger.repairs import happening
+from hopsight.repair import between
+from hopsight.repair.happenings import scope_of
+from hopsight.repair.labels import Labels
+from hopsight.status.coverage import Picture
+from hopsight.status.curves import Curves
+from hopsight.status.wording import (
     describe_arms,
     describe_congestion,
     describe_event,
@@ -35,9 +38,6 @@ from hopsight.api.wording import (
     describe_rule,
     describe_servers,
 )
-from hopsight.base.records import AlertEvent, Evidence, Loss, Reason
-from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
-from hopsight.ledger.repairs import happening
 from hopsight.topology.addresses import address_text
 
 CLAIMED = {"kind", "direction", "chip", "peer", "interface", "traffic_class", "large_packets", "loss", "ruled_out"}

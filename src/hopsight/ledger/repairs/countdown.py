@@ -19,7 +19,7 @@ from hopsight.ledger.repairs.ended import noting_ends
 from hopsight.ledger.rollback import in_generation
 
 TICK_S = 1.0
-SHARED_WITHIN_S = 13.0  # derived: two clocks that the fleet shares differ by at most this; see api/repair/clocks.py
+SHARED_WITHIN_S = 13.0  # derived: two clocks that the fleet shares differ by at most this; see repair/clocks.py
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 

@@ -1,4 +1,4 @@
-"""The links whose maintenance has just ended. Their alerts may stay held back: see `api/repair/held_back.py`."""
+"""The links whose maintenance has just ended. Their alerts may stay held back: see `repair/held_back.py`."""
 
 import time
 from collections.abc import Iterable

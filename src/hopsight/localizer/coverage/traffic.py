@@ -1,4 +1,4 @@
-"""When each link and host port was last seen to carry traffic. No alert reads this: it is for `api/repair/parts.py`."""
+"""When each link and host port was last seen to carry traffic. No alert reads this: it is for `repair/parts.py`."""
 
 import math
 

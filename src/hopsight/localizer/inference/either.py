@@ -1,4 +1,4 @@
-"""Finds where two causes bring the same packets. `localizer/causes.py` has the words for them.
+"""Finds where two causes bring the same packets. `localizer/inference/causes.py` has the words for them.
 
 `of_proof` is for a fault that has been proved at one switch. `Stopped` finds those that no proof can put on any one.
 """
@@ -10,16 +10,16 @@ import numpy as np
 
 from hopsight.base.records import Either
 from hopsight.cluster.messages import CORRUPTED
-from hopsight.localizer import causes
-from hopsight.localizer.causes import Group
 from hopsight.localizer.evidence.cuts import LEAST_PROBES, LISTED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
 from hopsight.localizer.evidence.other_ways import without_guesses
+from hopsight.localizer.inference import causes
+from hopsight.localizer.inference.causes import Group
 from hopsight.localizer.inference.neighbours import could_lose, hidden_links
+from hopsight.localizer.inference.own_switches import stopped_with_probers
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE
-from hopsight.localizer.own_switches import stopped_with_probers
 from hopsight.localizer.tuning import ACTIVE_S, LOUD, PRECISE_ODDS, SHUT_S, SILENT_S
 from hopsight.topology.domains import domain_at
 from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of, side_of

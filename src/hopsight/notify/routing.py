@@ -1,0 +1,85 @@
+"""The labels on which Alertmanager can route a page: its pod, tier and scope, and those of the servers behind it.
+
+To Alertmanager other labels are another alert. So a page keeps those with which it first got to any peer. The
+notifier never sees them: they are taken off what the peer holds, and put back on what is sent.
+
+`routing` names them, since another hopsight that shares the peer may have the same names among its `notify.labels`.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import suppress
+
+from hopsight.base.config import Notify
+from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.client import LedgerUnavailable
+from hopsight.notify.pages import ALERT_SEQ, raising
+from hopsight.notify.posted import Key, LabelSet, Posted, key_of
+from hopsight.repair.absences import exposed_places
+from hopsight.repair.happenings import scope_of
+from hopsight.repair.keeper import RepairKeeper
+from hopsight.repair.labels import Labels
+from hopsight.repair.wiring import Place
+from hopsight.status.wording import listed
+
+ROUTING, BEHIND = "routing", "behind"  # a label, and an annotation
+MOST_VALUES, TOO_MANY = 8, "many"
+
+
+def routing_of(
+    known: Labels, settings: Notify, switch: str, scope: str, places: Sequence[Place]
+) -> tuple[dict[str, str], dict[str, str]]:
+    """Labels, and annotations."""
+    fabric = known.wiring.fabric
+    labels = {"scope": scope}
+    if (number := fabric.number.get(switch)) is not None:
+        labels |= {"pod": fabric.pods[number], "tier": fabric.tiers[number]}
+    behind = [*known.among(*known.wiring.hosts_behind(places))] if known.names else []
+    for key in settings.host_labels:
+        values = sorted(name.removeprefix(f"{key}=") for name in behind if name.startswith(f"{key}="))
+        labels.setdefault(key, TOO_MANY if len(values) > MOST_VALUES else ",".join(values))
+    return {name: value for name, value in labels.items() if value}, {
+        BEHIND: listed(behind, MOST_VALUES)
+    } if behind else {}
+
+
+class Routing:
+    """For one notifier's thread."""
+
+    def __init__(self, settings: Notify, repairs: RepairKeeper | None) -> None:
+        self._settings, self._repairs = settings, repairs
+        self._held: dict[Key, list[tuple[LabelSet, dict[str, str]]]] = {}
+
+    def strip(self, held: list[Posted]) -> list[Posted]:
+        self._held = defaultdict(list)
+        for alert in held:
+            labels, annotations = alert["labels"], alert.setdefault("annotations", {})
+            added = {*labels.get(ROUTING, "").split(","), ROUTING} - {ALERT_SEQ}  # an earlier release named that too
+            taken = {name: labels.pop(name) for name in added if name in labels}
+            self._held[key_of(labels)].append(
+                (taken, {BEHIND: annotations.pop(BEHIND)} if BEHIND in annotations else {})
+            )
+        return held
+
+    def dress(self, faults: list[Posted], alerts: AlertState, has_ledger: bool = True) -> list[Posted]:
+        """If the peer has one page under two sets of labels, both are kept up, and end together."""
+        lacking = [fault for fault in faults if key_of(fault["labels"]) not in self._held]
+        new = {key_of(fault["labels"]): self._new(fault, alerts) for fault in lacking}
+        with suppress(LedgerUnavailable):  # the page must go out all the same
+            if self._repairs and new and has_ledger:
+                firsts = self._repairs.first_labels([(dict(key), labels) for key, (labels, _) in new.items()])
+                new = {key: (first, new[key][1]) for key, first in zip(new, firsts, strict=True)}
+        return [
+            fault | {"labels": labels | fault["labels"], "annotations": annotations | fault.get("annotations", {})}
+            for fault in faults
+            for labels, annotations in self._held.get(key_of(fault["labels"])) or [new[key_of(fault["labels"])]]
+        ]
+
+    def _new(self, fault: Posted, alerts: AlertState) -> tuple[dict[str, str], dict[str, str]]:
+        labels, annotations = dict[str, str](), dict[str, str]()
+        if self._repairs and (claim := raising(fault["labels"], alerts)):
+            known = self._repairs.last_labels
+            scope, places = scope_of(claim, known.wiring.fabric), exposed_places(claim, known.wiring)
+            labels, annotations = routing_of(known, self._settings, claim.switch, scope, places)
+        labels = {name: value for name, value in labels.items() if name not in fault["labels"]}
+        return labels | {ROUTING: ",".join(sorted(labels))}, annotations

@@ -1,0 +1,84 @@
+"""The probers' round trips, joined into one table for the fleet."""
+
+import math
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from hopsight.base.repairs import DelayReport, StandingQueue
+from hopsight.ledger.repairs import delays
+from hopsight.ledger.repairs.happening import Happening
+from hopsight.repair.schema import DelayTable
+from hopsight.status.coverage import Picture
+from hopsight.topology.graph import NONE
+from hopsight.topology.renumbering import carry
+
+FRESH_S = 15.0  # derived: two of a prober's reports, and the time to read them
+TOPOLOGIES_KEPT = 16  # derived: for that long, with a change every second
+STANDING_QUEUE = "standing_queue"
+
+
+class Delays:
+    """One thread calls `take`, and any may read. Times are on this process's monotonic clock."""
+
+    def __init__(self, classes: Sequence[str]) -> None:
+        self.classes, self._read_at = classes, -math.inf
+        self._reports: dict[str, tuple[int, float, DelayReport]] = {}  # each with its revision, and its least age
+        self._racks: dict[int, list[str]] = {}  # their names, in each of the last topologies that were shown
+        self._numbered: tuple[object, dict[str, int]] = None, {}  # the last of those, and its racks' numbers
+
+    def take(self, records: dict[str, tuple[int, bytes]], asked_at: float) -> None:
+        """A record is known only to be younger than the last reading that lacked it."""
+        known = self._reports
+        self._reports = {
+            prober: known[prober]
+            if prober in known and known[prober][0] == revision
+            else (revision, self._read_at, delays.decode(record))
+            for prober, (revision, record) in records.items()
+        }
+        self._read_at = asked_at
+
+    def _fresh(self, picture: Picture, now: float) -> list[tuple[DelayReport, list[str]]]:
+        """Each with the racks of its topology."""
+        reports = sorted(self._reports.values(), key=lambda each: each[0])
+        if (fabric := picture.fabric).fingerprint not in (known := self._racks):
+            kept = [*known.items()][1 - TOPOLOGIES_KEPT :]
+            self._racks = known = dict([*kept, (fabric.fingerprint, fabric.names[fabric.first_tor :])])
+        return [(r, known[r.topology]) for _, at, r in reports if now - at < FRESH_S and r.topology in known]
+
+    def seconds(self, picture: Picture, now: float) -> np.ndarray:
+        """The p50 and the p99, by rack and class; NaN where they are not known."""
+        table = np.full((2, len(picture.fabric) - picture.fabric.first_tor, len(self.classes)), np.nan)
+        if (numbered := self._numbered)[0] is not picture.fabric:
+            racks = picture.fabric.names[picture.fabric.first_tor :]
+            numbered = self._numbered = picture.fabric, {name: rack for rack, name in enumerate(racks)}
+        number = numbered[1]
+        for report, racks in self._fresh(picture, now):
+            if report.p50_s.shape[1] == len(self.classes):
+                own = np.array([number.get(name, NONE) for name in racks[report.first_rack :][: len(report.p50_s)]])
+                carry(own, report.p50_s, table[0])
+                carry(own, report.p99_s, table[1])
+        # Replies that take over a second are not timed, so such a rack's figures would be those of its quickest hosts.
+        overloaded = {notice.switch for notice in picture.notices if notice.kind == "hosts_overloaded"}
+        table[:, [number[name] for name in overloaded & number.keys()]] = np.nan
+        return table
+
+    def queues(self, picture: Picture, now: float) -> list[StandingQueue]:
+        queues = (queue for report, _ in self._fresh(picture, now) for queue in report.queues)
+        kept = (q for q in queues if q.switch in picture.fabric.number or q.switch in picture.fabric.prober_names)
+        found = {(q.switch, q.peer, q.traffic_class): q for q in kept}
+        return [found[key] for key in sorted(found)]
+
+    def table(self, picture: Picture, now: float) -> DelayTable:
+        fabric, in_ms = picture.fabric, (1000 * self.seconds(picture, now)).round(3)
+        p50_ms, p99_ms = (dict(zip(self.classes, np.ma.masked_invalid(each).T.tolist(), strict=True)) for each in in_ms)
+        racks, pods = fabric.names[fabric.first_tor :], fabric.pods[fabric.first_tor :]
+        return DelayTable(
+            stale=picture.stale, racks=racks, pods=pods, p50_ms=p50_ms, p99_ms=p99_ms, queues=self.queues(picture, now)
+        )
+
+
+def of_queues(queues: list[StandingQueue], since: float, now: float) -> Iterator[Happening]:
+    for queue in queues:
+        tag, places = f"{queue.peer}/{queue.traffic_class}", [(queue.switch, queue.peer, None, None)]
+        yield Happening("queue", queue.switch, tag, STANDING_QUEUE, queue.sentence, [[since, now]], places)

@@ -1,0 +1,70 @@
+"""How many cables of each bundle are up, by the link states in the operator's Prometheus; or see `gnmi/cables.py`.
+
+No probe shows that: a bundle's hash goes round a member that is down.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from hopsight.repair.port_counters import Prometheus
+from hopsight.repair.wiring import Place, Wiring
+from hopsight.topology.cabling import spread
+from hopsight.topology.tiers import tiers_of
+
+MOST_BUNDLES = 500  # chosen: so that one query names a few thousand ports at most
+MOST_LEGS = 400  # chosen: of bonds, whose counters are read for one drain
+
+
+class Cables(NamedTuple):
+    """Of one bundle that carries traffic, or of one leg of a bond."""
+
+    most: int  # how many may be up
+    up: list[list[float]]  # for each of its ends: when each member was last seen to be up, by the monotonic clock
+    source: str = "your Prometheus"
+
+    def least(self, since: float) -> int:
+        return min(self.most, max(1, *(sum(at >= since for at in end) for end in self.up)))
+
+
+Members = Mapping[Place, Cables]
+UNKNOWN: Members = {}
+
+
+def members_near(source: Prometheus | None, wiring: Wiring, drained: Iterable[Place]) -> Members:
+    """For the bundles that the drain may rely on, those nearest to the racks first."""
+    if not source or not (bundles := [*map(wiring.place_of_link, bundles_near(wiring, drained))]):
+        return {}
+    ends = {
+        bundle: [[(near, port) for port in wiring.interfaces(near, far)] for near, far in (pair, pair[::-1])]
+        for bundle in bundles
+        for pair in [(bundle.switch, str(bundle.peer))]
+    }
+    links, scraped_at = source.links({port for both in ends.values() for end in both for port in end}, wiring)
+    found = {}
+    for bundle, both in ends.items():
+        most = max(1, min(sum(links.get(port) in ("up", None) for port in end) for end in both))
+        up = [[scraped_at.get(port, -np.inf) for port in end if links.get(port) == "up"] for end in both]
+        found[bundle] = Cables(most, up)
+    return found
+
+
+def cables_of(wiring: Wiring, members: Members, since: float) -> tuple[np.ndarray, np.ndarray]:
+    """For each link: how many of its cables have been seen to be up since then, and how many may be."""
+    least, most = np.ones_like(wiring.cables), wiring.cables.copy()
+    for bundle, cables in members.items():
+        if (link := wiring.link(bundle.switch, str(bundle.peer))) is not None:
+            least[link], most[link] = np.minimum([cables.least(since), cables.most], wiring.cables[link])
+    return least, most
+
+
+def bundles_near(wiring: Wiring, drained: Iterable[Place]) -> list[int]:
+    number, found = wiring.fabric.number, dict[int, None]()
+    ends = [number[end] for place in drained for end in place if end and end in number]
+    for tiers in tiers_of(wiring):
+        below = np.flatnonzero(tiers.below(ends)).tolist()
+        is_on_a_path = spread(len(wiring.fabric), below, tiers.layers[::-1], tiers.lower, tiers.upper)
+        for links in tiers.layers[::-1]:
+            found |= dict.fromkeys(links[is_on_a_path[tiers.lower[links]] & (wiring.cables[links] > 1)].tolist())
+    return [*found][:MOST_BUNDLES]

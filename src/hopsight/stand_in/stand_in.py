@@ -1,0 +1,177 @@
+"""Takes probers' batches and localizers' alerts while this node has no ledger, and hands them to it afterwards.
+
+It stands in only if it has read the ledger since it started, and since it was last asked to restrict the probes. So a
+pause that was confirmed here, or only asked for, stops every prober: each needs the word of all api nodes.
+"""
+
+import math
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import structlog
+from fastapi import Request, Response
+
+from hopsight.base.config import Config
+from hopsight.base.records import AlertEvent
+from hopsight.cluster.stand_in import Answer, Asked
+from hopsight.ledger import lent
+from hopsight.ledger.alerts import unconfirmed
+from hopsight.ledger.alerts.state import AlertState
+from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.stand_in.log import Entry, StandInLog
+from hopsight.status.tracker import Tracker
+from hopsight.status.wording import listed
+
+HAND_OVER_S = 0.25  # chosen: between two groups of batches, so that the analyzers can seal each before it is given up
+MOST_EVENTS = 20_000  # chosen: more than an alert for each switch of a large fleet
+LENDING_S = 3.0  # derived: a prober borrows twice a second, and waits 2 s for the ledger after a refusal
+FRESH_S = 10.0  # derived: no alert gets its all-clear so soon after an event
+
+log = structlog.get_logger()
+
+
+class StandIn:
+    """Thread-safe."""
+
+    def __init__(self, config: Config, node: str, ledger: Ledger, tracker: Tracker) -> None:
+        self._apis, self._ledger, self._tracker = sorted(config.apis), ledger, tracker
+        self._log = StandInLog(config.state_dir / node / "without-the-ledger")
+        self._changes, self._changed_at, self._lent_at = 0, -math.inf, -math.inf
+        self._lending_since, self._taken_at = -math.inf, dict[str, float]()  # without a break; each switch's last event
+        self._overlay: tuple[AlertState, int, AlertState] | None = None  # on which, and of how many events
+        self._lock, self._stopped = threading.RLock(), threading.Event()
+
+    def start(self) -> None:
+        threading.Thread(target=self._run, name="stand-in", daemon=True).start()
+
+    def stop(self) -> None:
+        self._stopped.set()
+
+    @property
+    def events(self) -> list[AlertEvent]:
+        """Those that the ledger may lack, in order."""
+        return self._log.events
+
+    @property
+    def trouble(self) -> str | None:
+        """As a sentence for the operator, since nothing else in the API shows these alerts."""
+        switches = [*dict.fromkeys(event.switch for event in self._log.events if event.state != "resolved")]
+        return f"there are unconfirmed alerts for {listed(switches, 10)}; see `hopsight alerts`" if switches else None
+
+    @property
+    def knows_the_past(self) -> bool:
+        """False at a node that has not read the ledger since it started. Its pages would lack labels."""
+        return self._tracker.has_ledger or self._tracker.last_before_outage is not None
+
+    @property
+    def is_lending(self) -> bool:
+        return time.monotonic() < self._lent_at + LENDING_S
+
+    def is_current(self, switch: str) -> bool:
+        """Whether the ledger cannot have ended that switch's unconfirmed alert, unknown to this node: its last event is
+        fresh, or every api node has been without the ledger since it was."""
+        fresh_until = self._taken_at.get(switch, -math.inf) + FRESH_S
+        return (self._lending_since if self.is_lending else time.monotonic()) < fresh_until
+
+    def alerts(self) -> AlertState:
+        """As this node last read them, and then the unconfirmed events."""
+        with self._lock:
+            base, events = self._tracker.alerts, self._log.events
+            _, known, alerts = self._overlay if self._overlay and self._overlay[0] is base else (base, 0, base)
+            for event in events[known:]:
+                alerts = alerts.followed_by([event] * _follows(event, alerts))
+            self._overlay = base, len(events), alerts
+            return alerts
+
+    @contextmanager
+    def restricting(self) -> Iterator[None]:
+        """Around a request that may pause, limit or exclude."""
+        with self._lock:
+            self._changes += 1
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._changes, self._changed_at = self._changes - 1, time.monotonic()
+
+    def serve(self, _: Request, body: bytes) -> Response:
+        """For a prober or a localizer. A page goes out even if this disk fails: the other nodes keep it too."""
+        asked, is_kept = Asked.model_validate_json(body), True
+        try:
+            with self._lock:
+                if refusal := self._refusal(asked):
+                    return Response(refusal, 409)
+                event = None if asked.event in self._log.events[-1:] else asked.event  # or it is a repeat
+                is_kept = not event or self._takes(event)
+                entry = Entry(last_batch=asked.last_batch, event=event if is_kept else None)
+                write = self._log.add(entry) if entry.last_batch or entry.event else None
+            if write:
+                write()
+        except OSError as error:
+            if asked.last_batch:
+                return Response(f"its disk cannot be written: {error.strerror or error}", 507)
+        with self._lock:
+            if asked.last_batch:
+                self._lending_since = self._lending_since if self.is_lending else time.monotonic()
+                self._lent_at = time.monotonic()
+            events = [] if asked.stamp is not None else self._log.events
+            switches = {event.switch for event in (*events, asked.event) if event}
+            last = self.alerts().last
+        latest = [last[name].last for name in switches if name in last]
+        news = [event for event in events if event.seq > asked.seqs.get(event.switch, 0)]
+        return Response(Answer(is_kept=is_kept, latest=latest, events=news).model_dump_json())
+
+    def _refusal(self, asked: Asked) -> str | None:
+        read = self._tracker.last_before_outage
+        if asked.apis != self._apis:
+            return "its configuration lists other api nodes"
+        if asked.is_starting:
+            return None
+        if asked.stamp is None:  # until the ledger has the unconfirmed events, a localizer must not write past them
+            return None if read or (self._log.events and self._tracker.has_ledger) else "it is not without the ledger"
+        if not read:
+            return "it has the ledger, or has not read it since it started"
+        if self._changes or self._changed_at >= read.at:
+            return "an operator has asked to restrict the probes"
+        return None if read.has_room and asked.stamp == read.stamp else "the ledger would have refused it too"
+
+    def _takes(self, event: AlertEvent) -> bool:
+        if is_new := len(self._log.events) < MOST_EVENTS and _follows(event, self.alerts()):
+            self._taken_at[event.switch] = time.monotonic()
+        return is_new
+
+    def _run(self) -> None:
+        handed, opened = 0, dict[int, int]()  # events; and for each epoch, the last batch
+        while not self._stopped.wait(HAND_OVER_S):
+            try:
+                if not self._log.has_room:
+                    with self._lock:
+                        self._log.take_room()
+                if self._log and self._tracker.has_ledger:
+                    unconfirmed.join(self._ledger, events := self._log.events[handed:])
+                    handed += len(events)
+                    unopened = [
+                        (epoch, it) for epoch, it in self._log.last_batches.items() if opened.get(epoch) != it.batch
+                    ]
+                    for epoch, last in unopened[:1]:
+                        if lent.open_some(self._ledger.etcd, last):
+                            opened[epoch] = last.batch
+                    with self._lock:
+                        is_done = opened == {epoch: last.batch for epoch, last in self._log.last_batches.items()}
+                        if is_done and handed == len(self._log.events):
+                            self._log.clear()
+                            handed, opened, self._overlay = 0, {}, None
+            except LedgerUnavailable:  # the tracker reports that
+                pass
+            except Exception:  # whatever it was, the next turn may go well
+                log.exception("cannot hand over to the ledger what was kept while it was away")
+
+
+def _follows(event: AlertEvent, alerts: AlertState) -> bool:
+    """Of a switch whose alerts ended long ago, this node knows no `seq`."""
+    last = alerts.last[event.switch].last.seq if event.switch in alerts.last else 0
+    if event.switch in alerts.open:
+        return event.state != "firing" and event.seq == last + 1
+    return event.state == "firing" and event.seq > last

@@ -1,0 +1,1 @@
+"""What an api node knows now: coverage, open alerts, and the words for them."""

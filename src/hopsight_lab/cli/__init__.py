@@ -1,0 +1,1 @@
+"""The lab's commands: the demo, drills, simulations and sweeps."""
