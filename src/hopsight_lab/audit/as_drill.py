@@ -6,9 +6,9 @@ from pathlib import Path
 
 import numpy as np
 
-from hopsight.base.records import AlertEvent, Outcome
+from hopsight.base.records import AlertEvent
 from hopsight_lab.record.reading import read_record
-from hopsight_lab.record.record import NULL, Alert, Episode, Reading, Record, SeenOutcomes
+from hopsight_lab.record.record import Alert, Episode, Reading, Record, SeenOutcomes
 from hopsight_lab.scenario.schema import parse_event
 
 STARTING_S = 1.0  # no store's process has even loaded by then
@@ -41,8 +41,7 @@ def strict_record(drill: Path, answers: dict[str, list[dict]], log: list[dict]) 
 
 def seen_outcomes(feed: dict[str, np.ndarray], zero: float) -> SeenOutcomes:
     order = np.argsort(feed["probe_id"], kind="stable")
-    codes = np.select([feed["outcome"] == outcome.name for outcome in Outcome], list(Outcome), NULL)
-    return SeenOutcomes(feed["probe_id"][order].astype(np.uint64), codes[order], feed["seen_at"][order] - zero)
+    return SeenOutcomes(feed["probe_id"][order].view(np.uint64), feed["outcome"][order], feed["seen_at"][order] - zero)
 
 
 def _alert(event: dict, seen_at: float, zero: float) -> Alert:

@@ -7,13 +7,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 import yaml
 
+from hopsight.base.records import Outcome
 from hopsight_lab.audit.as_drill import strict_record
 from hopsight_lab.checks.downtime import Downtime, Spans
 from hopsight_lab.record import record as drills
+from hopsight_lab.record.reading import sorted_columns
 
 LIMIT_S = 10
 CLAIMS = ("firing", "updated")
@@ -28,12 +28,12 @@ class Outage(NamedTuple):
     role: str
 
 
-def read_columns(path: Path) -> Columns:
-    """Sorted by probe ID."""
-    table = pq.read_table(path).sort_by("probe_id")
-    plain = {field.name: field.type for field in table.schema} | {"probe_id": pa.int64()}
-    plain |= {name: kind.value_type for name, kind in plain.items() if pa.types.is_dictionary(kind)}
-    return {name: table[name].cast(kind).to_numpy() for name, kind in plain.items()}
+def read_columns(path: Path, names: list[str] | None = None) -> Columns:
+    """A file's columns, sorted by probe ID. Outcomes become codes, since as text a full-size run's take tens of GB."""
+    columns = sorted_columns(path, {"outcome": list(Outcome.__members__)}, 0, names)
+    if "outcome" in columns and np.any(columns["outcome"] == drills.NULL):
+        raise ValueError(f"{path.name} has a row whose outcome is none of the documented ones")
+    return columns | {"probe_id": columns["probe_id"].view(np.int64)}
 
 
 def key_of(event: dict) -> tuple[str, int, float]:
@@ -50,7 +50,7 @@ class Record:
         drill, self._clients = folder / "drill", folder / "clients"
         self.answers = defaultdict(list, json.loads((self._clients / "answers.json").read_text()))
         self.run = json.loads((drill / "run.json").read_text())
-        self.wire = read_columns(drill / "wire.parquet")
+        self.wire = read_columns(drill / "wire.parquet", ["probe_id", "sent_at", "marked"])
         self._drill, self.logs = drill, drill / "logs"
         self.scenario = yaml.safe_load((drill / "scenario.yaml").read_text())
         self.sample, self.unmirrored = self.scenario["record"]["sample"], self.scenario["fabric"].get("unmirrored", [])

@@ -38,7 +38,7 @@ def read_record(folder: Path) -> Record:
     words["switch"] = layout.switches
     with ThreadPoolExecutor() as pool:
         paths = [folder / name for name in (files.WIRE, files.OUTCOMES, files.FINAL_OUTCOMES)]
-        wire, outcomes, final_outcomes = pool.map(lambda path: _columns(path, words, zero), paths)
+        wire, outcomes, final_outcomes = pool.map(lambda path: sorted_columns(path, words, zero), paths)
     episodes = [
         Episode(
             index=row["index"],
@@ -82,9 +82,13 @@ def _alert(row: dict[str, Any], zero: float) -> Alert:
     return Alert.of(AlertEvent.model_validate(row), row.get("seen_at", math.inf) - zero)
 
 
-def _columns(path: Path, words: dict[str, list[str]], zero: float) -> dict[str, np.ndarray]:
-    """Sorted by probe ID, with each word as its place in `words` and each time counted from `zero`."""
-    table = pq.read_table(path, read_dictionary=[name for name in pq.read_schema(path).names if name in words])
+def sorted_columns(
+    path: Path, words: dict[str, list[str]], zero: float, names: list[str] | None = None
+) -> dict[str, np.ndarray]:
+    """A file's columns, or those in `names`, sorted by probe ID. Each word becomes its place in `words`, and each time
+    counts from `zero`."""
+    worded = [name for name in pq.read_schema(path).names if name in words]
+    table = pq.read_table(path, columns=names, read_dictionary=worded)
     order = np.argsort(table["probe_id"].to_numpy(), kind="stable")  # the quickest on long sorted runs
     columns = {}
     for name, column in zip(table.column_names, table.columns, strict=True):

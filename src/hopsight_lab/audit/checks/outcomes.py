@@ -4,10 +4,11 @@ import json
 
 import numpy as np
 
+from hopsight.base.records import Outcome
 from hopsight_lab.audit.checks import Findings
 from hopsight_lab.audit.clients import PARTITIONS
 from hopsight_lab.audit.record import LIMIT_S, Record
-from hopsight_lab.record.record import find
+from hopsight_lab.record.record import NULL, find
 
 PINNED = ["pinned-0", "pinned-1"]
 PARTS = [f"part-{part}" for part in range(PARTITIONS)]
@@ -17,7 +18,7 @@ def the_unsampled_feed_has_every_probe_once(record: Record) -> Findings:
     ranges = record.outcomes("ranges")
     if overlaps := np.sum((ranges["probe_id"] + ranges["count"].astype(int))[:-1] > ranges["probe_id"][1:]):
         yield f"{overlaps} ranges overlap"
-    if missing := np.sum(outcomes_of(record, record.wire["probe_id"]) == ""):
+    if missing := np.sum(outcomes_of(record, record.wire["probe_id"]) == NULL):
         yield f"{missing} probes on the wire are in no range"
     return f"{ranges['count'].sum():,} outcomes without overlap, {len(record.wire['probe_id']):,} found from the wire"
 
@@ -27,7 +28,7 @@ def every_reader_agrees_with_the_unsampled_feed(record: Record) -> Findings:
     for reader in readers:
         feed = record.outcomes(reader)
         told = outcomes_of(record, feed["probe_id"])
-        if changed := np.sum((told != "") & (told != feed["outcome"])):
+        if changed := np.sum((told != NULL) & (told != feed["outcome"])):
             yield f"{reader} differs from the ranges in {changed} outcomes"
         if strays := np.sum(feed["probe_id"] % record.sample != 0):
             yield f"{reader} got {strays} probes from outside the sample"
@@ -53,8 +54,8 @@ def lookups_agree_with_the_feed(record: Record) -> Findings:
     for report, told, row, sent in zip(
         reports, outcomes_of(record, ids), *find(ids, record.wire["probe_id"]), strict=True
     ):
-        if told not in ("", report["outcome"]):
-            yield f"{report['probe_id']} is {told} in the feed, and {report['outcome']} when looked up"
+        if told != NULL and (name := Outcome(told).name) != report["outcome"]:
+            yield f"{report['probe_id']} is {name} in the feed, and {report['outcome']} when looked up"
         if sent and report["marked"] not in (None, record.wire["marked"][row]):
             yield f"{report['probe_id']} has the wrong mark"
     return f"{len(reports)} lookups, {len(traces)} of them by `hopsight trace`"
@@ -78,8 +79,8 @@ def an_alerts_probes_are_shown_and_trace_answers(record: Record) -> Findings:
 
 
 def outcomes_of(record: Record, ids: np.ndarray) -> np.ndarray:
-    """From the unsampled feed; empty where it has none."""
+    """Each probe's outcome in the unsampled feed, or NULL where that has none."""
     ranges = record.outcomes("ranges")
     rows = np.searchsorted(ranges["probe_id"], ids, side="right") - 1
     inside = (rows >= 0) & (ids < ranges["probe_id"][rows] + ranges["count"][rows].astype(int))
-    return np.where(inside, ranges["outcome"][rows], "")
+    return np.where(inside, ranges["outcome"][rows], NULL)
