@@ -301,7 +301,7 @@ P1, P15 and P16 held in these runs, but [N918](bugs/N918.md), which broke them l
 ### What was run
 
 `python -m audit RUN --seed SEED`, once each, by someone who wrote none of the system. [promises.md](../docs/promises.md) describes the runs, and
-[promise-list.md](../docs/promise-list.md) has the list. Every node was a process of its own. Each run had a network namespace and 12 cores, clients included, which were on average 41 to 79% busy. That is less room than last time.
+[promises.md](../docs/promises.md) has the list. Every node was a process of its own. Each run had a network namespace and 12 cores, clients included, which were on average 41 to 79% busy. That is less room than last time.
 
 | run | commit | seed | probes that waited for the lab | faults in time | slowest outcome | median healthy | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 The simulator kills, pauses and cuts off machines, mishandles their messages, and lets ledger calls time out and land later.
 Who is live is worked out from heartbeats by the code that production uses. That code also drops repeated and overtaken
-messages, so a role need only cope with loss and delay. [docs/simulated-failures.md](../docs/simulated-failures.md) says how to use it.
+messages, so a role need only cope with loss and delay. [docs/simulator.md](../docs/simulator.md) says how to use it.
 
 ## The problem
 

@@ -41,10 +41,15 @@ def test_the_counters_that_the_rules_watch_are_still_counted(tools):
 
 
 def test_the_runbook_explains_every_word_that_an_engineer_may_be_shown(tools):
-    runbook = (tools.shipped.parents[1] / "docs" / "runbook.md").read_text()
-    words = [*Reason.__members__, *Outcome.__members__, *Notice.model_json_schema()["properties"]["kind"]["enum"]]
-    words += [rule["alert"] for rule in rules_of(tools)] + [name for role in COUNTERS.values() for name in role]
-    assert [word for word in words if f"`{word}`" not in runbook] == []
+    notices = Notice.model_json_schema()["properties"]["kind"]["enum"]
+    words_by_page = {
+        "runbook.md": [*Reason.__members__, *notices, *(rule["alert"] for rule in rules_of(tools))],
+        "outcomes.md": [*Outcome.__members__],
+        "counters.md": [name for role in COUNTERS.values() for name in role],
+    }
+    for page, words in words_by_page.items():
+        text = (tools.shipped.parents[1] / "docs" / page).read_text()
+        assert [word for word in words if f"`{word}`" not in text] == [], page
 
 
 @pytest.mark.cluster

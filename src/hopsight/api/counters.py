@@ -1,4 +1,4 @@
-"""What each role counts. docs/runbook.md says what to do about each."""
+"""What each role counts. docs/counters.md says what to do about each."""
 
 from hopsight.base.records import Wait
 

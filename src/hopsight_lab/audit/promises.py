@@ -1,4 +1,4 @@
-"""Which checks stand for which line of docs/promise-list.md, and the table of what came of them."""
+"""Which checks stand for which line of docs/promises.md, and the table of what came of them."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
