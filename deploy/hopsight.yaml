@@ -9,6 +9,7 @@ security:
   https: *own # or a certificate and key that your browsers already trust, with no `authority`
 
 probing:
+  port: 29011 # closed on every host, and below those that Linux gives to outgoing connections
   classes: # one for each queue that matters; the switches must put `mark` in the same queue as `dscp`
     default: {dscp: 0, mark: 1}
 

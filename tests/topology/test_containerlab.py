@@ -161,3 +161,9 @@ def test_each_plane_may_have_its_own_prober_but_those_that_share_one_must_share_
     file.write_text(yaml.safe_dump(lab))
     with pytest.raises(BadInput, match="no path leads from it to p1-leaf1"):
         import_containerlab(file, ["station0", "station1"])
+
+
+def test_no_erspan_type_is_written_for_a_system_whose_type_is_not_known(tmp_path: Path) -> None:
+    described, _ = import_containerlab(changed(tmp_path, {"spine-a": {"kind": "nokia_srlinux"}}), [])
+    [spine] = (switch for switch in described.switches if switch.name == "spine-a")
+    assert spine.mirror.model_dump(exclude_unset=True) == {"egress": "none"}

@@ -40,7 +40,7 @@ def import_netbox(
     loopback: Annotated[
         str | None, typer.Option(help="The interface with a switch's own address, if not Loopback0, lo0 or the like.")
     ] = None,
-    erspan: Annotated[int, typer.Option(min=1, max=3, help="The type of the switches' copies.")] = 3,
+    erspan: Annotated[int | None, typer.Option(min=1, max=3, help="The type of their copies, if known.")] = None,
     egress: Annotated[Egress, typer.Option(help="Which leaving packets they copy.")] = Egress.none,
     family: Annotated[
         list[Family] | None,
@@ -68,7 +68,7 @@ def import_netbox(
         raise BadInput(f"${TOKEN_VARIABLE}: is needed; one that may only read is enough")
     if every and allow_removals:
         raise BadInput("--allow-removals: is for one import that a person has looked at, not with --every")
-    mirror = Mirror.model_validate({"erspan": erspan, "egress": egress.value})
+    mirror = Mirror.model_validate(({"erspan": erspan} if erspan else {}) | {"egress": egress.value})
     families = tuple(sorted({int(each.value) for each in family or [Family.ipv4]}))
     selection, told = Selection(site, switch_role, loopback, mirror, families, hosts), set[str]()
     is_due, last = apply, None

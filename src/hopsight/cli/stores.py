@@ -35,9 +35,10 @@ def found_ledger(name: OwnStore, config_file: ConfigFile) -> None:
 
     If the stores have lost their disks, use `restore-ledger` instead: a new ledger has no alerts, and lists no archive.
     """
-    from hopsight.ledger.store.founding import allow_first_start
+    from hopsight.ledger.store.founding import allow_first_start, require_chosen_port
 
-    allow_first_start(load_config(config_file), [name])
+    require_chosen_port(config := load_config(config_file))
+    allow_first_start(config, [name])
     typer.echo("the stores will found a ledger as soon as all of them are running, if all their disks are empty")
 
 

@@ -188,7 +188,7 @@ def _switch(name: str, kind: str, address: IPv4Address, families: set[int], port
         name=name,
         address=_made_up(address, families),
         mac=(b"\x02\x00" + address.packed).hex(":"),
-        mirror=Mirror(erspan=1 if own_name else 3, egress="none"),
+        mirror=Mirror(erspan=1, egress="none") if own_name else Mirror(egress="none"),
         ports=[peer for peer, _ in ports],
         interfaces=[own_name(interface) if own_name else interface for _, interface in ports],
     )

@@ -28,7 +28,9 @@ LEAST_LIMIT = 1000  # copies a second
 
 
 class Mirror(Strict):
-    erspan: Annotated[Literal[1, 2, 3], BeforeValidator(_as_number)] = 3
+    erspan: Annotated[Literal[1, 2, 3], BeforeValidator(_as_number)] | None = Field(
+        None, description="if it is left out, each copy is taken for what it says it is"
+    )
     # Egress copies gain a ToR's loss towards its hosts told apart from the hosts' own; by how much was not measured.
     # Off because not every switch makes them, and one that is wrongly said to would mislead. Turn it on for each switch
     # that copies packets after its queues. No journal entry weighs it; see docs/outcomes.md, and
@@ -37,6 +39,11 @@ class Mirror(Strict):
         "none", description="which leaving packets are copied too; `edge` is those for a host or a prober"
     )
     limit: int | None = Field(None, ge=LEAST_LIMIT, le=10**9, description="the copies a second that its policer passes")
+
+    @property
+    def fullest_type(self) -> int:
+        """The most that its copies may hold. Nodes rely on no number or clock that the copies turn out to lack."""
+        return self.erspan or 3
 
 
 class Switch(Named):

@@ -125,7 +125,7 @@ def setup_of(
         analyzers=analyzers,
         probers=probers,
         ends={it: own for it in map(family_of, probers) if (own := in_family(switch.address, it))},
-        erspan=switch.mirror.erspan,
+        erspan=switch.mirror.fullest_type,
         matches=mirror_matches(marks, probers),
         entering=list(dict.fromkeys(ports)),
         leaving=list(dict.fromkeys({"none": [], "edge": edge, "all": ports}[switch.mirror.egress])),

@@ -49,7 +49,7 @@ def up(
     from hopsight.api.client import Client
     from hopsight.base.config import load_config
     from hopsight.cluster.supervisor import Supervisor
-    from hopsight.ledger.store.founding import allow_first_start
+    from hopsight.ledger.store.founding import allow_first_start, require_chosen_port
     from hopsight_lab.cli import sandbox
     from hopsight_lab.scenario.schema import load_scenario
 
@@ -61,6 +61,8 @@ def up(
         token = os.environ.get(TOKEN_VARIABLE)
         if config.security.tokens_file and not token:
             raise BadInput(f"${TOKEN_VARIABLE}: is needed to print the alerts, since the API asks for tokens")
+        if first_start:
+            require_chosen_port(config)
         allow_first_start(config, config.stores if first_start else ())
         with Supervisor(config_file, config.state_dir / "logs") as nodes, Client.of(config, token) as client:
             nodes.start()

@@ -199,7 +199,7 @@ class LinuxClos:
 
     def _start_mirror(self, switch: Switch) -> None:
         """What is sent into the interface `copies` leaves for the analyzers as ERSPAN."""
-        assert switch.mirror and switch.mirror.erspan > 1, "Open vSwitch sends ERSPAN II and III"
+        assert switch.mirror and switch.mirror.erspan in (2, 3), "Open vSwitch sends ERSPAN II and III"
         home, session = self._folder / switch.name, self._fabric.number[switch.name] + 1
         analyzers, words = self.words.analyzers, self.words
         here = f"export OVS_RUNDIR={home} OVS_DBDIR={home} OVS_LOGDIR={home}"

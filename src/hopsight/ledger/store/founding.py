@@ -16,6 +16,15 @@ def allow_first_start(config: Config, names: Iterable[str]) -> None:
         disks.allow_first_start()
 
 
+def require_chosen_port(config: Config) -> None:
+    """A cluster whose file names no port keeps the old one, which its hosts' firewalls let in. A new one must not."""
+    if "port" not in config.probing.model_fields_set and any(prober.uplinks for prober in config.probers.values()):
+        raise BadInput(
+            f"{config.path}: probing.port: is needed for a new cluster. Give one below 32768 that is closed on every"
+            f" host, such as 29011; or {config.probing.port}, if the hosts have reserved that"
+        )
+
+
 def disks_of(config: Config, name: str) -> Disks:
     if name not in config.stores:
         raise BadInput(f"stores: there is no {name}")
