@@ -8,12 +8,12 @@ import pytest
 from scapy.layers.inet import IP, TCP
 
 from hopsight.base.records import batch_id
-from hopsight.cluster.messages import CHANGED, LATE, OUT, PROMPT, SLOW
-from hopsight.plan.rounds import BASELINE, BOOST, EVERY_MS, FOLLOW_UP, NICS, RACKS, STEP_S, SWITCHES, Plan, segment
+from hopsight.cluster.messages import CHANGED, LATE, PROMPT, SLOW
+from hopsight.plan.rounds import EVERY_MS, NICS, RACKS, STEP_S, SWITCHES, Plan, segment
 from hopsight.prober.rows import SLICE_S, unanswered
 from hopsight.prober.tuning import SLICE_STEPS
 from hopsight.prober.writer import Writer
-from hopsight.wire.trains import Packets, pack
+from hopsight.wire.trains import pack
 
 SIX = [segment(NICS, 1, 6, port=20000)]
 
@@ -108,49 +108,3 @@ def test_a_loopback_that_comes_home_changed_is_answered_but_noted(write):
     flights.hear(pack([whole, changed[:-4] + changed[-2:] + changed[-4:-2]], 100.011), 1)
     assert sent.rows["state"].tolist() == [PROMPT, CHANGED]
     assert not len(unanswered(sent.rows)[0])
-
-
-def kept_checksum(packet: bytes) -> bytes:
-    changed = IP(packet[:-1] + bytes([packet[-1] ^ 1]))
-    del changed[TCP].chksum
-    return bytes(changed)
-
-
-def as_checked(packets: list[bytes], at: float, is_checked: bool = True) -> Packets:
-    return pack(packets, at)._replace(are_checked=np.full(len(packets), is_checked))
-
-
-@pytest.fixture
-def skimming(write):
-    """A baseline round of large loopbacks, of which the first 64 are to be compared, and the next 448 skimmed."""
-    flights, sent, probes, _ = write([segment(SWITCHES, 0, 600, visits=1, large=True, marked=False, purpose=BASELINE)])
-    flights.skim(sent, 8)
-    return flights, sent.rows["state"], [probe[20:] for probe in probes]
-
-
-def test_one_changed_payload_that_a_skimming_prober_finds_has_it_compare_all_for_a_while(skimming):
-    flights, states, home = skimming
-    for index, at in ((100, 100.01), (0, 100.02), (101, 100.03), (512, 100.04)):
-        flights.hear(as_checked([kept_checksum(home[index])], at), 1)
-    assert states[[100, 0, 101, 512]].tolist() == [PROMPT, CHANGED, CHANGED, CHANGED] and flights.skimmed == 1
-
-
-@pytest.mark.parametrize("is_told", [True, False])
-def test_a_skimming_prober_itself_checks_a_loopback_for_which_its_nic_does_not_vouch(skimming, is_told):
-    flights, states, home = skimming
-    packets = [home[100][:-1] + bytes([home[100][-1] ^ 1]), kept_checksum(home[101])]
-    flights.hear(as_checked(packets, 100.01, False) if is_told else pack(packets, 100.01), 1)
-    assert states[100:102].tolist() == [OUT, CHANGED]
-
-
-@pytest.mark.parametrize(
-    ("purpose", "index", "state"), [(BOOST, 150, PROMPT), (BOOST, 99, CHANGED), (FOLLOW_UP, 150, CHANGED)]
-)
-def test_no_loopback_is_skimmed_that_is_marked_or_was_ordered(write, purpose, index, state):
-    shape = {"visits": 1, "large": True, "purpose": purpose}
-    rows = [segment(SWITCHES, 0, 100, **shape), segment(SWITCHES, 0, 100, marked=False, **shape)]
-    flights, sent, probes, _ = write(rows)
-    flights.skim(sent, 8)
-    probe = next(probe for probe in probes if int.from_bytes(probe[60:68]) == sent.first + index)
-    flights.hear(as_checked([kept_checksum(probe[20:])], 100.01), 1)
-    assert sent.rows["state"][index] == state

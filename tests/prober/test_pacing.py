@@ -9,7 +9,7 @@ import pytest
 from hopsight.plan.rounds import EVERY_MS, SWITCHES, Plan, segment
 from hopsight.prober.flight import Flights
 from hopsight.prober.outlet import Outlet
-from hopsight.prober.pacer import LEAST_FOLLOW_UP, MOST_FOLLOW_UP, SKIMMED, BusyPacer, Pacer
+from hopsight.prober.pacer import LEAST_FOLLOW_UP, MOST_FOLLOW_UP, BusyPacer, Pacer
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.sender import WINDOW_SLICES, Sender
 from hopsight.prober.tuning import DEAF_S, SLICE_STEPS
@@ -194,9 +194,3 @@ def test_in_a_large_fleet_follow_up_takes_the_time_in_hand_and_gives_it_back_bef
     assert all(share == LEAST_FOLLOW_UP or pace == 0.96 for share, pace in steps) and steps[-1][1] < 0.9
     steps = [pacer.review(0.0, load=0.9) or (pacer.follow_up_share, pacer.pace) for _ in range(40)]
     assert all(share == LEAST_FOLLOW_UP or pace == 0.96 for share, pace in steps) and steps[-1][0] == MOST_FOLLOW_UP
-
-
-def test_a_busy_prober_compares_every_payload_while_it_has_the_time():
-    pacer = BusyPacer(lean_pace=0.96)
-    for load, every in ((0.5, 1), (0.9, SKIMMED), (0.5, SKIMMED), (0.2, 1)):
-        assert [pacer.review(0.0, load) or pacer.compares_every for _ in range(8)][-1] == every

@@ -1,20 +1,15 @@
 """The tap and the uplinks, over veth pairs in a network namespace of the test's own."""
 
-import fcntl
 import functools
-import socket
-import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import numpy as np
 import pytest
 from scapy.layers.inet import IP, TCP
 
 from hopsight.wire.tap import BLOCK_BYTES, ONLY_GRE, Tap, only_tcp_port
 from hopsight.wire.trains import Refused, pack, unpack
 from hopsight.wire.uplinks import LINK_CHECK_S, Uplink, UplinkSender
-from hopsight.wire.xdp.port import SIOCETHTOOL
 from hopsight_lab.network import namespaces
 
 OBSTACLE = namespaces.missing([])
@@ -23,7 +18,6 @@ pytestmark = pytest.mark.skipif(bool(OBSTACLE), reason=str(OBSTACLE))
 WEST, EAST = Uplink("to-west", 0x0A000101, 0x020000000001), Uplink("to-east", 0x0A000102, 0x020000000002)
 EVERYTHING = [(0x06, 0, 0, 0xFFFF)]
 SMALL_RING = 16 * BLOCK_BYTES
-SET_SEGMENTING, SET_RECEIVE_OFFLOAD = 0x1F, 0x2C  # commands of ethtool
 
 
 def isolated(test):
@@ -117,22 +111,3 @@ def test_a_sender_says_which_packets_the_kernel_refused() -> None:
     sent = pack(packets)
     assert UplinkSender([WEST]).send(sent) == Refused(sent.trains["offset"][1:3].tolist())
     assert heard(tap) == packets[::3]
-
-
-def set_offload(interface: str, command: int, is_on: bool) -> None:
-    setting = np.array([command, is_on], np.uint32)
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as any_socket:
-        fcntl.ioctl(any_socket, SIOCETHTOOL, struct.pack("16sP16x", interface.encode(), setting.ctypes.data))
-
-
-@isolated
-def test_a_tap_says_that_a_checksum_is_right_only_where_the_kernel_has_found_it_so() -> None:
-    """A veth checks none. With receive offload on and its peer's segmenting off, the kernel does so in its place."""
-    tap, sender = Tap("west", only_tcp_port(47011), ring_bytes=SMALL_RING), UplinkSender([WEST])
-    for is_offloaded in (False, True):
-        set_offload("to-west", SET_SEGMENTING, not is_offloaded)
-        set_offload("west", SET_RECEIVE_OFFLOAD, is_offloaded)
-        sender.send(pack([syn(20000), syn(20001)[:-1] + b"\x01"]))
-        tap.flush()
-        told = [each for lot in iter(tap.receive, None) for each in lot.are_checked[: len(lot.trains)].tolist()]
-        assert told == [is_offloaded, False]

@@ -7,7 +7,6 @@ from random import Random
 
 import numpy as np
 import pytest
-from scapy.layers.inet import IP, TCP
 
 from hopsight.wire.payloads import HEAD_BYTES
 from hopsight.wire.probe import ID_BYTES, PATTERN_COUNT, PATTERNS
@@ -146,17 +145,3 @@ def test_large_probes_in_cells_have_the_bytes_that_were_sent_whatever_was_there_
         all(packet in in_order for packet in heard) and receiver.overflows() == len(sent) - len(heard) < len(sent) / 2
     )
     assert min(places) < BLOCK_BYTES and max(places) > blocks // 2 * BLOCK_BYTES
-
-
-def test_the_lab_vouches_for_a_large_probe_only_if_its_checksum_holds():
-    bank, tail = bank_of(1, 64, 2 * BLOCK_BYTES), PATTERNS.reshape(PATTERN_COUNT, -1)[3, ID_BYTES:1160].tobytes()
-    sender, receiver = CopyingSender(bank, 0, has_cells=True), Receiver(bank, 10)
-    sound = bytes(IP(src="192.0.2.1", dst="192.0.2.1") / TCP(flags="S") / ((3).to_bytes(ID_BYTES) + tail))
-    for changed in (None, 13, 25, 44, 1000):
-        packet = bytearray(sound)
-        packet[changed or 0] ^= changed is not None
-        train = pack([bytes(packet)]).trains
-        train["tail"], train["gap"] = len(tail), PLACE_BYTES
-        packet[HEAD_BYTES:HEAD_BYTES] = np.int64(HEAD_BYTES + PLACE_BYTES).tobytes()
-        sender.send(Packets(np.frombuffer(packet, np.uint8), train))
-        assert receiver.receive().are_checked[0] == (changed is None)

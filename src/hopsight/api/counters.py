@@ -25,7 +25,6 @@ COUNTERS = {
         "replies": "Replies matched to a probe.",
         "replies_discarded": "Packets at the reply port that matched no probe in flight.",
         "replies_overflowed": "Drops at the reply socket because it was full.",
-        "payloads_not_compared": "Loopbacks whose payloads it had no time to read. Their checksums were right.",
         "probes_lost": "Probes known to be lost, whose flows are to be sent again marked.",
         "topology_changes": "Changes of topology that it took in while it ran.",
         "boosts": "Times that a lost probe's rack or route was given extra probes.",
