@@ -136,7 +136,7 @@ def _put_in_pool(ring, train, start, index, stamp):
         claim(slots, index + AHEAD_SLOTS & len(slots) - 1)
         expect_later(slots, index + 4 * AHEAD_SLOTS & len(slots) - 1)
         index = fill_slots(slots, index, stage, at, head, tail, ring.tails_at, stamp, start)
-        stream_spliced(ring.pool, start + frame, stage, header, ETHERNET_BYTES, stage, frame)
+        stream_spliced(ring.pool, start + frame, stage, header, (ETHERNET_BYTES, LINE_BYTES), stage, frame)
         if lines > 1:
             stream_lines(ring.pool, start + frame + LINE_BYTES, stage[np.uint64(frame + LINE_BYTES) :], lines - 1)
     finish_streaming()

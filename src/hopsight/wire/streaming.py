@@ -46,25 +46,30 @@ def stream_lines(_, target, offset, source, lines):
 
 
 @intrinsic
-def stream_spliced(_, target, offset, source, source_offset, split, rest, rest_offset):
-    """Writes a cache line straight to memory, without reading it first. Its first `split` bytes are those of a line's
-    length of `source`, and the others those of `rest`. Both are read whole. `offset` must be a line's start.
-    Other cores are sure to see it only after `finish_streaming`."""
+def stream_spliced(_, target, offset, source, source_offset, inset, rest, rest_offset):
+    """Writes a cache line straight to memory, without reading it first. Its bytes between the two places of `inset` are
+    those of a line's length of `rest`, and the others those of `source`. Both are read whole. `offset` must be a line's
+    start. Other cores are sure to see it only after `finish_streaming`."""
 
     def build(context, builder, signature, args):
-        to, first, second = (
+        def is_before(place):
+            place = builder.insert_element(LINE(None), builder.trunc(place, BYTE), INT32(0))
+            place = builder.shuffle_vector(place, place, ir.VectorType(INT32, LINE_BYTES)(None))
+            return builder.icmp_signed("<", LINE(list(range(LINE_BYTES))), place)
+
+        to, outer, inner = (
             builder.bitcast(_element(context, builder, signature.args[at], *args[at : at + 2]), LINE.as_pointer())
             for at in (0, 2, 5)
         )
-        split = builder.insert_element(LINE(None), builder.trunc(args[4], BYTE), INT32(0))
-        split = builder.shuffle_vector(split, split, ir.VectorType(INT32, LINE_BYTES)(None))
-        is_first = builder.icmp_signed("<", LINE(list(range(LINE_BYTES))), split)
-        line = builder.select(is_first, builder.load(first, align=1), builder.load(second, align=1))
+        is_inner = builder.xor(*map(is_before, cgutils.unpack_tuple(builder, args[4])))
+        line = builder.select(is_inner, builder.load(inner, align=1), builder.load(outer, align=1))
         store = builder.store(line, to, align=LINE_BYTES)
         store.set_metadata("nontemporal", builder.module.add_metadata([INT32(1)]))
         return context.get_dummy_value()
 
-    return types.void(target, types.int64, source, types.int64, types.int64, rest, types.int64), build
+    return types.void(
+        target, types.int64, source, types.int64, types.UniTuple(types.int64, 2), rest, types.int64
+    ), build
 
 
 @intrinsic
