@@ -48,10 +48,15 @@ def between(net, low, high):
 
 
 @inner
-def is_in_burst(event, seed, at):
+def is_in_spell(spells_per_s, rate, seed, at):
     """Time is cut into spells, from a start that the seed sets. A share `rate` of them, at random, are bursts."""
-    spell = int(at * event.spells_per_s + fraction(seed))
-    return fraction(mix(later(seed & (NEVER - 1), spell))) < event.rate
+    spell = int(at * spells_per_s + fraction(seed))
+    return fraction(mix(later(seed & (NEVER - 1), spell))) < rate
+
+
+@inner
+def is_in_burst(event, seed, at):
+    return is_in_spell(event.spells_per_s, event.rate, seed, at)
 
 
 @inner

@@ -16,7 +16,7 @@ from hopsight.wire.streaming import expect_later
 from hopsight_lab.network.dataplane.conditions import queue_of
 from hopsight_lab.network.dataplane.express_faults import is_spared, list_risks, note_crossing
 from hopsight_lab.network.dataplane.express_loopbacks import unwrap, watch_routes
-from hopsight_lab.network.dataplane.express_ports import pass_watched, watch
+from hopsight_lab.network.dataplane.express_ports import pass_watched, watch, watch_last_ports
 from hopsight_lab.network.dataplane.headers import (
     DONT_FRAGMENT,
     FIRST_TTL,
@@ -34,7 +34,6 @@ from hopsight_lab.network.dataplane.lot import pasted, start_of, tail_slot
 from hopsight_lab.network.dataplane.outbox import add_trains, has_room
 from hopsight_lab.network.dataplane.routing import addressee, choose
 from hopsight_lab.network.dataplane.tables import (
-    EVENTS_PER_NODE,
     FAULTY,
     FIRST_ADDRESS,
     LINK_EVENTS,
@@ -145,21 +144,21 @@ def _follow_paths(lane, nodes, shape, count, prober):
 @inner
 def _watch_paths(net, lot):
     """Notes the ports on them that have events. Returns how many."""
-    lane, nodes, path, watched, others = net.lane[0], net.nodes, net.lane[0].paths, 0, np.uint64(0)
+    lane, nodes, path, others = net.lane[0], net.nodes, net.lane[0].paths, np.uint64(0)
+    for packet in range(lot.packets):
+        lane.queues[packet] = queue_of(lane.words[0, packet] >> 50 & 0x3F)
     for packet in range(lot.packets):
         expect_later(lot.data, start_of(lot, lot.packets + packet))  # the next lot arrives while this one is worked on
         expect(net.links, lane.last_links[packet])
-        expect(net.node_events, lane.places[packet] * EVENTS_PER_NODE)
         traits, listed = 0, others
         for hop in range(2 * TIERS - 1):
             own = nodes[path[hop, packet]].traits
             lane.chosen[listed], listed = packet * 2 * TIERS + hop, listed + np.uint64(own & LINK_EVENTS != 0)
             traits |= own
         is_clear = lane.clear[packet] & (traits & (SPRAYS | OFF) == 0)
-        lane.traits[packet] = traits * is_clear
-        lane.clear[packet], lane.queues[packet] = is_clear, queue_of(lane.words[0, packet] >> 50 & 0x3F)
-        watched = watch(net, watched, packet, 1, lane.queues[packet], lane.places[packet], lane.last_links[packet])
+        lane.traits[packet], lane.clear[packet] = traits * is_clear, is_clear
         others = listed if is_clear else others
+    watched = watch_last_ports(net, lot.packets)
     for chosen in lane.chosen[:others]:
         packet, hop = divmod(signed(chosen), 2 * TIERS)
         here, ahead = nodes[path[hop, packet]], nodes[path[hop + 1, packet]]
@@ -199,7 +198,7 @@ def look_over(net, prober, lot, now):
     """Says how many layers the first packet has, and notes in the lane which packets are clear, and any resets.
     NONE if the packets are not for the express way."""
     lane, shape, layers = net.lane[0], net.settings[0], 0
-    sender, lane.crossings = net.nodes[shape.first_prober + prober], 0
+    sender, lane.crossings, lane.usual = net.nodes[shape.first_prober + prober], 0, NONE
     while (layers + 1) * IP_BYTES + SMALLEST_PROBE_BYTES <= lot.size - lot.tail:
         if protocol(lot.data, lot.start + layers * IP_BYTES) != IP_IN_IP:
             break
@@ -244,11 +243,17 @@ def _record(net, data, at, stride, count, is_loopback, sent_at):
 def bring_home(net, prober, lot, layers, first, sent_at, now):
     """Delivers packets from `first` on. Returns the first that is not clear, or that some loss will hit."""
     lane, current, outbox, size = net.lane[0], net.current[0], net.to_probers, lot.size
+    if not lane.clear[first]:
+        return first
     hops, home_size = (layers, size - layers * IP_BYTES) if layers else (2 * TIERS, RESET_BYTES)
-    most, done = min(lot.packets - first, (current.hops_until_loss - 1) // hops), 0
+    most, done = lot.packets - first, 0
+    if most * hops >= current.hops_until_loss:
+        most = (current.hops_until_loss - 1) // hops
     if not has_room(outbox, most * (home_size + PLACE_BYTES)):
         return first
-    while done < most and lane.clear[np.uint32(first + done)] and is_spared(net, np.uint32(first + done)):
+    while done < most and lane.clear[np.uint32(first + done)]:
+        if lane.end_risks[np.uint32(first + done)] and not is_spared(net, np.uint32(first + done)):
+            break
         done += 1
     if not done:
         return first

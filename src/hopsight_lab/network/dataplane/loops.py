@@ -45,7 +45,7 @@ def _carry_some(net, prober, lot, sent_at, now):
             net.wire_free_at[prober] += wire_seconds(lot.size)
             net.lane[0].clear[packet], packet = 0, packet + 1
     if layers != NONE:
-        count_congestions(net)
+        count_congestions(net, lot.packets)
     return admitted
 
 

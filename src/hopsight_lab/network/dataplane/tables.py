@@ -118,7 +118,6 @@ LANE = _record(
     flows_back=f"{LANE_PACKETS}i8",
     places=f"{LANE_PACKETS}i8",  # how far it has been followed: an address less FIRST_ADDRESS, and then a node
     clear=f"{LANE_PACKETS}i8",
-    last_links=f"{LANE_PACKETS}i8",  # the ToR's port for its host
     paths=f"({2 * TIERS},{LANE_PACKETS})u4",  # its switches there and back, and its prober
     route=f"{MAX_PACKET_BYTES // 20 + 1}u4",  # of one loopback, from its prober and back
     traits=f"{LANE_PACKETS}i8",  # of all those switches, if it is clear
@@ -127,6 +126,9 @@ LANE = _record(
     chosen=f"{2 * TIERS * LANE_PACKETS}u4",  # the packets, or their hops, that a stage has picked out
     first_risks=f"{LANE_PACKETS}u4",  # its range of `Tables.risks`; 0 only if it crosses no faulty switch
     end_risks=f"{LANE_PACKETS}u4",
+    last_links=f"{LANE_PACKETS}i8",  # the ToR's port for its host
+    meets_usual=f"{LANE_PACKETS}i8",  # whether that port has one congestion for it, which is the `usual` one
+    usual="i8",  # an event, or NONE
     met="i8",  # rows of `Tables.met` in use
     crossings="i8",  # likewise
 )
