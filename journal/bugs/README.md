@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (94)
+## Open, or partly fixed (92)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -19,7 +19,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
 | [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged (partly fixed) | late or missed | `lab/sim/test_nearly_dead.py`, `lab/sim/test_stopped_tors.py` |
 | [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none (partly fixed) | late or missed | `lab/sim/test_open_details.py` |
-| [EARLY1](EARLY1.md) | Copies that overtake their round's plan are dropped, and a loss can be put on the wrong link | wrong answer | `analyzer/test_waiting.py` |
 | [FAB4](FAB4.md) | Below a switch that corrupts everything, a second corrupting switch is not paged (partly fixed) | late or missed | `lab/sim/test_retests.py` |
 | [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
 | [FLEET1](FLEET1.md) | Quiet loss towards a rack of one or two NICs is paged late (partly fixed) | late or missed | `lab/sim/test_fabrics.py`, `prober/test_whole_probers.py` |
@@ -75,7 +74,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N916](N916.md) | When the stores' leader is paused, hopsight can be blind for about a second | other | `lab/sim/test_blindness.py` |
 | [N966](N966.md) | A mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py`, `localizer/test_spells.py` |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
-| [NEAR1](NEAR1.md) | Several quiet faults on neighbouring switches may never be paged | late or missed | `lab/sim/test_quiet_loss_still_missed.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [OUT18](OUT18.md) | A store that returns without its disk cannot copy from the only other one that is up | late or missed | `ledger/store/test_early_second_failure.py` |
 | [OUT20](OUT20.md) | For 12 s after a leaf is added, loss at its ToRs reads too low (partly fixed) | late or missed | `lab/sim/test_changing_topology.py` |
@@ -102,10 +100,12 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (940)
+## Fixed (942)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
+| [EARLY1](EARLY1.md) | Copies that overtake their round's plan are dropped, and a loss can be put on the wrong link | wrong answer | `analyzer/test_waiting.py` |
+| [NEAR1](NEAR1.md) | Several quiet faults on neighbouring switches may never be paged | late or missed | `lab/sim/test_quiet_loss_still_missed.py` |
 | [SIX2](SIX2.md) | On dual stack, a leaf's loss on the way up paged again though it had not grown | wrong answer | `localizer/test_shown_details.py` |
 | [EVID1](EVID1.md) | An update for a lossy leaf can list probes that another switch dropped | wrong answer | `lab/sim/test_on_some_seeds.py` |
 | [HOUR2](HOUR2.md) | Without a quorum, `GET /query` crashes its worker | other | `api/test_sql.py` |

@@ -83,13 +83,15 @@ class Join:
     def release(self, first: int) -> None:
         self._ring.release(first)
 
-    def add(self, records: np.ndarray) -> None:
+    def add(self, records: np.ndarray) -> np.ndarray:
+        """Returns those that are of no round that it expects."""
         ring, fabric = self._ring, self._site.fabric
         wiring = fabric.level, fabric.partner, fabric.first_tor
         rows = np.empty(len(records) + AHEAD, np.int32)
         joined = join_copies(records, ring.slots, rows, ring.rows, *wiring, self.beat, self._tor_of, self.copies)
         self._counters["copies_joined"] += joined
         self._counters["copies_unmatched"] += len(records) - joined
+        return records.compress(rows[: len(records)] < 0) if joined < len(records) else records[:0]
 
     def moved(self) -> list[tuple[int, int]]:
         nics = np.flatnonzero(self._tor_of != self._site.fabric.nic_switch)

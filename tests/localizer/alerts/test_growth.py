@@ -100,6 +100,7 @@ LINK_OR_SWITCH = part(0.002, "leaf", either={"causes": CAUSES})
         (WHOLE, part(0.002, kind="blackhole"), 15, None),
         (part(1), part(1, kind="blackhole"), 15, None),
         (LINK_OR_SWITCH, WHOLE, 15, None),
+        (part(0.002, "leaf", either={"causes": CAUSES[::-1]}), WHOLE, 15, None),
         (LINK_OR_SWITCH, part(0.05), 15, "loss"),
         (LINK_OR_SWITCH, DOWN, 15, "kind"),
         (part(0.002, "leaf"), WHOLE, 15, "scope"),

@@ -99,7 +99,7 @@ class Pages:
             wider = [old for old in known if old.width > part.width and (old.kind == "down" or not is_second)]
             place = self._renamed(event.switch, part).place
             rivals = wider + [old for old in known if old.place == place]
-            rivals += [old for old in known if may_widen and part.width and old.may_be_whole_switch]
+            rivals += [old for old in known if may_widen and part.width and _lists_its_switch(old)]
             growths = [_growth(old, part, is_new, is_belied, aliases) for old in rivals]
             found.append(max(growths, key=GRAVEST_FIRST.index, default="scope"))
             covering = [old for old, growth in zip(rivals, growths, strict=True) if not growth]
@@ -111,6 +111,12 @@ class Pages:
         page = 1 if not said else max(said.page, 1) + 1 if grew else said.page
         numbers = {"page": page, "grew": grew, "paged_loss": parts[0].paged_loss, "parts": parts if event.parts else []}
         return event.model_copy(update=numbers)
+
+
+def _lists_its_switch(part: Part) -> bool:
+    """Whether the part names a link, and gives a fault of the switch alone as one of its causes."""
+    causes = part.either.causes if part.peer and part.either else []
+    return any(cause.kind == "fault" and len(cause.switches) == 1 for cause in causes)
 
 
 def _read_again(part: Part, paged_for: float) -> Part:

@@ -249,9 +249,10 @@ def _other_links_in_view(
     evidence: Evidence, fault: np.void, since: float, now: float, hidden_from: float
 ) -> tuple[float, np.ndarray]:
     """The far end is not cleared by a link whose losses are put on a proved fault: its own on that link, or one of
-    the switch there that loses more than `hidden_from`. Nor is it accused by those, or by one other link that plainly
-    loses too. This is the share of the probes on its other links that the remaining ones have, and the losses apart
-    from the hidden links'."""
+    the switch there that loses more than `hidden_from`. Nor is it accused by those, or by other links that plainly
+    lose too: one, or any number if the loss is random and two links remain, since a fault of the far end would spare
+    none. This is the share of the probes on its other links that the remaining ones have, and the losses apart from
+    the hidden links'."""
     graph, places, faults = evidence.site.graph, evidence.places, evidence.known.faults
     far_port, theirs = int(graph.far_port[fault["port"]]), faults[graph.peer[fault["port"]]]
     others = np.setdiff1d(ports_of(graph, graph.owner[far_port], side_of(graph, far_port)), far_port)
@@ -264,9 +265,18 @@ def _other_links_in_view(
             is_hidden &= faults["slot"][graph.peer[others]] < BY_CHIP
             logged = take(logged, ~np.isin(left_by, ways_out[is_hidden]))
     stage = LEAVING if fault["mode"] == EATEN else ENTERING
-    if not theirs["rate"] and len(others) > 2 and not (is_hidden.any() or graph.chip[others].any()):
-        theirs = _lossiest_link(evidence, others.tolist(), stage, logged)
-    if theirs["rate"] and theirs["port"] in others and len(others) > 1:
+    if not theirs["rate"] and len(others) > 2 and not graph.chip[others].any():
+        is_there = logged["path"]["weights"][..., SHOWN if stage == LEAVING else EATEN] > 0.5
+        is_on = ((logged["path"]["ports"][..., stage, None] == others) & is_there[..., None]).any(axis=1)
+        lost = logged["loss"]["events"] @ is_on
+        is_lossy = lost > ENOUGH / WIDE_MARGIN
+        if hidden_from > fault["rate"] or fault["pattern"] != RANDOM or (~(is_lossy | is_hidden)).sum() < 2:
+            is_lossy &= (np.arange(len(others)) == lost.argmax()) & ~is_hidden.any()
+        for port in others[is_lossy].tolist():
+            link = on_port(places, new_fault(graph.owner[port], rate=1), port, stage)
+            logged = rows_elsewhere(places, link, logged)
+        is_hidden |= is_lossy
+    elif theirs["rate"] and theirs["port"] in others and len(others) > 1:
         is_hidden, logged = is_hidden | (others == theirs["port"]), rows_elsewhere(places, theirs, logged)
     if not is_hidden.any():
         return 1.0, logged
@@ -281,16 +291,6 @@ def for_neighbours(evidence: Evidence, weighing: Weighing, now: float) -> np.nda
         hidden_from = max(LOUD, WIDE_MARGIN * weighing.fault["rate"])
         return _other_links_in_view(evidence, weighing.fault, now - SILENT_S, now, hidden_from)[1]
     return evidence.log.since(0)
-
-
-def _lossiest_link(evidence: Evidence, ports: list[int], stage: int, logged: np.ndarray) -> np.void:
-    """A fault on whichever of one switch's ports has lost the most. Its rate is 0 unless that is many."""
-    path = logged["path"]
-    is_there = path["weights"][..., SHOWN if stage == LEAVING else EATEN] > 0.5
-    lost = [logged["loss"]["events"] @ (is_there & (path["ports"][..., stage] == port)).any(axis=1) for port in ports]
-    port = ports[int(np.argmax(lost))]
-    fault = new_fault(evidence.site.graph.owner[port], rate=max(lost) > ENOUGH / WIDE_MARGIN)
-    return on_port(evidence.places, fault, port, stage)
 
 
 def _are_inside(evidence: Evidence, weighing: Weighing, events: np.ndarray) -> np.ndarray:
