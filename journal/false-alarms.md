@@ -81,3 +81,18 @@ for each shard:
   So the order in which trials are served matters even when nothing is broken.
 - **A supposed rate was trusted.** `tests/localizer/test_lying_search.py` supposed 30% loss on a ToR with a full queue,
   and got a page. `check` now refuses a supposed rate that is far above the measured one.
+
+## A short count
+
+A rack of two NICs gets about 29,000 marked probes before its page is due ([FLEET1](bugs/FLEET1.md)). The likelihood ratio for a page is a bound, and it uses only three fifths of the chance that it is allowed.
+These chances are exact for Poisson losses that are looked at after every 250 probes. The allowance is e^-10, or 45 in a million.
+
+| a page comes at | 0.02% pages, in a million counts | 0.1% has not paged after 26,000 probes | after 29,000 | after 31,000 |
+| --- | --- | --- | --- | --- |
+| odds of 10 | 28 | 6.7% | 3.9% | 2.6% |
+| odds of 9.5 | 46 | 5.3% | 3.1% | 2.0% |
+| odds of 10, or 18 losses in 28,000 probes | 46 | 3.9% | 1.7% | 1.5% |
+| **odds of 10, or 19 losses in 30,000** | 40 | 5.7% | 1.9% | 1.3% |
+| odds of 10, or 20 losses in 34,000 | 52 | 6.7% | 3.0% | 1.4% |
+
+The chosen rule holds for every switch, and scales with `alerting.critical`. It costs 12 more false pages in a million counts at a switch that really loses 0.02%. The gain is the model's: too few simulations were run to measure it.

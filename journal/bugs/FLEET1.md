@@ -12,4 +12,6 @@ In 12 simulations the page took over 10 s in 5.
 
 **Fix.** The baseline of such a rack gives way while it is a suspect. [caps.md](../caps.md#a-suspect-rack-with-few-nics) has the options and their numbers.
 
+A page also comes at 19 losses in 30,000 probes, where the likelihood ratio waits for 21: see [false-alarms.md](../false-alarms.md#a-short-count). By the model that halves the late pages. The figures below are from before.
+
 **What is left.** The cap allows 38,000 probes in the promise's time, and they cannot tell 0.1% from 0.02% every time. On the drill's events 13 of 180 simulated pages were still late, 11 of them by under 4 s, so the drill fails about one run in 14. With one NIC, which has half of those probes, many more are.

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import ALERT_ODDS, BACKGROUND, QUIET_SHARE, WIDE_MARGIN
+from hopsight.localizer.tuning import ALERT_ODDS, BACKGROUND, FEW_QUIET_LOSSES, MANY_LOSSES, QUIET_SHARE, WIDE_MARGIN
 
 
 def odds_against(rate: float, other: float, events: float) -> float:
@@ -20,6 +20,12 @@ def odds_of_critical(critical: float, rate: float, events: float) -> float:
     quiet = QUIET_SHARE * critical
     odds = [events * (math.log(loud / quiet) - (loud - quiet) / rate) for loud in (critical, critical / 2)]
     return float(np.logaddexp.reduce(odds)) - math.log(2)
+
+
+def are_too_many_for_quiet(critical: float, rate: float, events: float) -> bool:
+    """Whether so many losses came in so few probes that they page at once. `odds_of_critical` leaves part of the
+    allowed chance of a false page unused, and this spends it where probes are scarce: at the end of a short count."""
+    return events >= MANY_LOSSES and QUIET_SHARE * critical * events / rate <= FEW_QUIET_LOSSES
 
 
 def is_past_background(weighing: Weighing) -> bool:

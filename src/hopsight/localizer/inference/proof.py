@@ -16,7 +16,7 @@ from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.doubts import Case, first_doubt
 from hopsight.localizer.inference.link_faults import widened
 from hopsight.localizer.inference.look_alikes import had_a_mirror, spares_no_flow
-from hopsight.localizer.inference.odds import odds_of_critical
+from hopsight.localizer.inference.odds import are_too_many_for_quiet, odds_of_critical
 from hopsight.localizer.inference.onward import loss_in_view
 from hopsight.localizer.inference.shapes import Shape, shape_of
 from hopsight.localizer.inference.weigh import Weighing
@@ -36,10 +36,11 @@ class Proof:
     shape: Shape
     has_damage: bool  # it has changed some probes, even if those are not among `rows`
     takes_all_flows: bool  # in the moments in which it takes any, which a black hole does not
+    has_many: bool  # see `are_too_many_for_quiet`
 
     @property
     def is_critical(self) -> bool:
-        return self.critical_odds > CRITICAL_ODDS
+        return self.critical_odds > CRITICAL_ODDS or self.has_many
 
     @property
     def delivers_damage(self) -> bool:
@@ -71,4 +72,5 @@ def check(evidence: Evidence, weighing: Weighing, now: float) -> Proof | Wait:
         shape_of(weighing),
         bool(weighing.shares @ (rows["loss"]["flags"] & CORRUPTED > 0) > 0.5),
         spares_no_flow(weighing),
+        not case.is_congestion and are_too_many_for_quiet(site.alerting.critical, rate, events),
     )
