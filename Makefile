@@ -4,7 +4,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH)
 # The requirements files pin every package, so pip has nothing to resolve.
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-deps
 
-.PHONY: setup runtime demo lint test lint-when-idle every-test system-packages bench score days chaos audit promises fuzz linux-lab netbox store-failures store-search
+.PHONY: setup runtime demo wheel lint test lint-when-idle every-test system-packages bench score days chaos audit promises fuzz linux-lab netbox store-failures store-search
 
 setup: .venv/dev-installed
 	@$(MAKE) --no-print-directory runtime
@@ -14,6 +14,12 @@ runtime: .venv/bytecode $(BIN)/etcd $(BIN)/etcdctl
 
 demo: runtime
 	@$(BIN)/hopsight demo
+
+# With the demo's kernels compiled, for this Python and the pinned Numba. It needs an x86 CPU with AVX2.
+wheel: .venv/installed
+	rm -rf out/wheel && mkdir -p out/wheel && cp -r pyproject.toml README.md src out/wheel
+	PYTHONPATH=out/wheel/src $(BIN)/python -m hopsight_lab.cli.shipped
+	$(BIN)/python -m pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir out out/wheel
 
 lint: .venv/installed .venv/dev-installed
 	$(BIN)/ruff check

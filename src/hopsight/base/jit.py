@@ -10,9 +10,25 @@ from typing import Any
 
 import numba
 import numpy as np
+from numba.core.caching import UserProvidedCacheLocator
+from numba.core.registry import CPUDispatcher
+
+from hopsight.base.linking import put_off_machine_code
 
 PACKAGE = Path(__file__).parents[1]
 IMPORT = re.compile(rb"^from (hopsight[\w.]*) import", re.MULTILINE)
+OPTIONS = {"error_model": "numpy", "no_cfunc_wrapper": True}
+
+
+class MovableLocator(UserProvidedCacheLocator):
+    """Names no absolute path, so that a cache serves wherever the package is installed."""
+
+    @classmethod
+    def get_suitable_cache_subpath(cls, file: str) -> str:
+        return Path(file).parent.name
+
+
+put_off_machine_code()
 
 
 @functools.cache
@@ -34,8 +50,9 @@ def _cache_folder(file: Path) -> str:
 
 
 def _cached(function: Callable[..., Any], **options: bool) -> Any:
+    numba.config.CACHE_LOCATOR_CLASSES = numba.config.CACHE_LOCATOR_CLASSES or f"{__name__}.MovableLocator"
     numba.config.CACHE_DIR = _cache_folder(Path(function.__code__.co_filename))
-    return numba.njit(cache=True, nogil=True, error_model="numpy", **options)(function)
+    return numba.njit(cache=True, nogil=True, **OPTIONS, **options)(function)
 
 
 def kernel(function: Callable[..., Any]) -> Any:
@@ -48,18 +65,30 @@ def hot(function: Callable[..., Any]) -> Any:
     return _cached(function, _nrt=False)
 
 
-# A step of such a loop.
-step = numba.njit(nogil=True, error_model="numpy", _nrt=False, forceinline=True)
-
-
 def inner(function: Callable[..., Any]) -> Any:
-    """A step that Python never calls. With many arrays for arguments, a way in from Python takes longest to compile."""
-    options = {"_nrt": False, "forceinline": True, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
-    compiled = numba.njit(error_model="numpy", **options)(function)
+    """A step of a loop, which Python never calls. With many arrays, a way in from Python takes longest to compile."""
+    compiled = numba.njit(_nrt=False, forceinline=True, no_cpython_wrapper=True, **OPTIONS)(function)
     # To Numba each constant has a type of its own, so it would compile the step again for each that it is called with.
     for_types = compiled.get_call_template
     compiled.get_call_template = lambda given, named: for_types(tuple(map(numba.types.unliteral, given)), named)
     return compiled
+
+
+class _Step(CPUDispatcher):
+    """Compiled code calls an `inner` twin of it, so its way in from Python is compiled only if Python calls it."""
+
+    @functools.cached_property
+    def _twin(self) -> Any:
+        return inner(self.py_func)
+
+    @property
+    def _numba_type_(self) -> Any:
+        return self._twin._numba_type_
+
+
+def step(function: Callable[..., Any]) -> Any:
+    """A step of a loop, which Python may call too."""
+    return _Step(function, targetoptions={"nopython": True, "nogil": True, "_nrt": False, **OPTIONS})
 
 
 # Numba makes a float of a sum of unsigned and signed 64-bit numbers, so unsigned fields are read through this.

@@ -10,6 +10,7 @@ import typer
 
 from hopsight.base.inputs import BadInput
 from hopsight.cli.queries import TOKEN_VARIABLE
+from hopsight_lab.cli import shipped
 
 app = typer.Typer()
 
@@ -19,6 +20,7 @@ PANEL = "On this machine"
 @app.command(rich_help_panel=PANEL)
 def demo(once: Annotated[bool, typer.Option("--once", help="End at the alert; exit 1 if none comes.")] = False) -> None:
     """Start a small cluster, surge a rack, break a switch, and show the alert as it arrives."""
+    shipped.use_if_they_fit()
     from hopsight_lab.cli import sandbox
 
     _end_on_signals()
@@ -46,6 +48,8 @@ def up(
     first_start: Annotated[bool, typer.Option("--first-start", help="With --config: found a new ledger.")] = False,
 ) -> None:
     """Start every node, by default beside a small lab, and print alerts as they happen."""
+    if not config_file:
+        shipped.use_if_they_fit()
     from hopsight.api.client import Client
     from hopsight.base.config import load_config
     from hopsight.cluster.supervisor import Supervisor
