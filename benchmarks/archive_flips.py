@@ -18,8 +18,8 @@ from hopsight.api.sql import Query
 from hopsight.base.config import Config, load_config
 from hopsight.base.records import Intent, Outcome, Seal, batch_id
 from hopsight.cluster.supervisor import ProcessGroup
-from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.files import Hole
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.codec import encode_seal
 from hopsight.ledger.history import History

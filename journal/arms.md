@@ -22,13 +22,13 @@ a rate divided losses by other probes than those that suffered them, or a detail
 ## What was built
 
 - `evidence/passages.py` logs the crossings of tried switches, each with the share whose loss the mirrors would have placed there.
-- `experiment/table.py` sorts those, and the losses whose copies end at the switch, by moment, place, way, class, kind of probe and size.
+- `inference/experiment/table.py` sorts those, and the losses whose copies end at the switch, by moment, place, way, class, kind of probe and size.
   A port is left out, with its probes and its losses, if another known fault, a shut link or a silent mirror is beyond it.
-- `experiment/rate.py` splits the moments where the rate changed, keeps the latest steady spell, and leaves out the kinds of probe that plainly lose less.
-- `experiment/findings.py` compares two arms only in the cells in which both had probes, given how many both lost there. The odds are for a tenth of the loss against the same.
+- `inference/experiment/rate.py` splits the moments where the rate changed, keeps the latest steady spell, and leaves out the kinds of probe that plainly lose less.
+- `inference/experiment/findings.py` compares two arms only in the cells in which both had probes, given how many both lost there. The odds are for a tenth of the loss against the same.
   The bar is e^7, or e^5 for down against up. A likelihood ratio passes e^7 by chance once in 1,000, however often it is looked at.
-- `experiment/experiments.py` asks for an arm only while its comparison is open, for 9 s at most: 20 losses a second each, from 240 to 2,000 probes.
-- `experiment/repeats.py` compares two measurements arm by arm, for growth and for a fall.
+- `search/experiments.py` asks for an arm only while its comparison is open, for 9 s at most: 20 losses a second each, from 240 to 2,000 probes.
+- `inference/experiment/repeats.py` compares two measurements arm by arm, for growth and for a fall.
 
 An update is written only if it changes a detail or the rate. So the stored table is the one behind the last claim, and not always the finished one.
 A rise, and the taking back of a detail, still need two proofs, since a neighbour's new fault adds to the table too.

@@ -100,7 +100,7 @@ A reader who wrote none of them read every change to the checkers and the audit,
 **The lab's speed-ups flatter nothing that was compared.** The labs of `148eb055` and `3f222386` were given the same trains of probes under 200 random sets of faults and conditions. Replies, copies, fates and counters were the same, byte for byte.
 A drill that fills a large machine now keeps the probers, the lab and the other nodes on separate cores, and the lab has the probers' priority. That changes no packet, but the fifth more probes that it buys is the runner's gain, not the system's.
 
-**`healthy` means no less.** No threshold, rate or default changed, and `coverage/healthy.py` and `lossy_links.py` do the same sums in compiled loops. This was read, not run side by side.
+**`healthy` means no less.** No threshold, rate or default changed, and `bounds/healthy.py` and `lossy_links.py` do the same sums in compiled loops. This was read, not run side by side.
 One rule is wider: a rack that changes probers counts as probed for 1.5 s in a fleet of several cells, as it already did in one cell. It must still pass the test of its loss.
 
 `test_routed_runs_measure_a_mirror` was itself new when `LEAST_CUT` went from 4 to 8, and its run then went from 8 probes to 12. A second reader found that it still asserts exact counts on both sides of that bar.

@@ -1,7 +1,7 @@
 # One check before an alert, and one before `healthy`
 
 **Decision:** the search only chooses where to probe. An alert needs `inference/proof.py` to accept a supposed fault on
-the evidence alone; `healthy` needs `coverage/healthy.py` to bound the switch's loss over the last 9 s. The first check
+the evidence alone; `healthy` needs `bounds/healthy.py` to bound the switch's loss over the last 9 s. The first check
 compares explanations, and then tests directly the probes that the fault should have spared. It is not yet never wrong:
 [scoreboard.md](scoreboard.md) has what is left.
 

@@ -16,7 +16,7 @@ At 12,000 switches about one rate in 300 had been many times too high ([REG4](bu
 | 2% told as 61%, on the bench. At full size it had been 71% and 98% | a probe counted by the share of copies that `Mirrors.shares` gave. After a gap that reads dark until as many copies have come as were missed, and routed probes do not measure it. So the losses counted in full, and their probes at a fiftieth | `Passages` goes by each look's own copies |
 | 85% told as 1.9%, and six updates between 3% and 100% (`racked-probers:81000004`, `empty-racks:81000001`) | a later proof read low, since it had counted small probes against bit errors. The table then left out what the fault's own earlier proof had explained, and runs that had lost more than the low rate allows; but it kept their probes | runs are read at the highest rate that the fault has had in the table's span. Loopbacks over a link that seemed shut just then are not counted |
 | a second page for `loss`, in four runs | the first rate's count began before the fault, or had set aside the runs that were lost whole | `Rate.share_before` reads the time of the page again from today's table, and growth is measured from that |
-| a second page for the whole switch, after a chip (`production:81000016`, `loud:81000003`); a mended link widened (`cells:81000001`) | no chip can have lost a probe whose port no copy shows, so a few of those made the whole side fit best. In the third, three strays did | `experiment/standing.py` weighs such a fit as the part, unless the table's other ports lose too |
+| a second page for the whole switch, after a chip (`production:81000016`, `loud:81000003`); a mended link widened (`cells:81000001`) | no chip can have lost a probe whose port no copy shows, so a few of those made the whole side fit best. In the third, three strays did | `search/standing.py` weighs such a fit as the part, unless the table's other ports lose too |
 | a second page, for a direction that seemed belied (`production:81000025`) | a dead leaf ate probes whose spine's copy was missing, so they were last seen at the border, going down | where loopbacks go that way, only losses on a known link belie it |
 | an east-west black hole said to go up (`cells:81000002`) | a spine's fault had ended two seconds before, and its losses were still in the table | a port is left out if its far end had a known fault in the table's span. Comparisons begin a second before the fault's first loss. A fault that was proved east-west alone is given no other direction |
 | an all-clear during 0.01% (`whisper:81000003`) | losses ended a clean spell only above the rate that is sought, which is never under 0.01% | or above half of the fault's own |

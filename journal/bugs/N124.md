@@ -11,7 +11,7 @@ In `every-kind`, 11% of the undisturbed switches are not healthy, where 5% are a
 **Cause.** Beside the dead spine many ToRs become false suspects, and there are too few marked probes for 144 watches. By reading, a loss whose
 copies above that spine are late is not explained by it, and repeats are capped. In `every-kind` the cause was not traced.
 
-**An attempt that failed.** We allowed for the dead spine in `coverage/healthy.py` for probes whose border's copy was late. With 18 ToRs and copies up to 0.8 s late,
+**An attempt that failed.** We allowed for the dead spine in `bounds/healthy.py` for probes whose border's copy was late. With 18 ToRs and copies up to 0.8 s late,
 that took two thirds off the odds against their way down, but only one ToR read healthy. What is left are replies whose copies at the ToR and the leaf are both late.
 The dead spine loses several times the promised share in that way, so no allowance can clear a ToR without also clearing a faulty one.
 

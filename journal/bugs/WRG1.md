@@ -9,7 +9,7 @@ Two of four ToRs that lost 0.1% read healthy once overdue, for up to 5 s.
 
 **Cause.** A prober counts its probes in one message. The news of a loss takes five, by way of an analyzer. So the losses went missing, and their probes still counted.
 
-**Fix.** The prober's report also counts the lost probes that it sent again. Those that no analyzer has told of 1.5 s later count against their switches all the same (`coverage/unheard.py`).
+**Fix.** The prober's report also counts the lost probes that it sent again. Those that no analyzer has told of 1.5 s later count against their switches all the same (`bounds/unheard.py`).
 Each counts as much as those that were told of there, so what a known fault explains still costs its neighbours little. No probe is added.
 
 **Not covered.** A prober of 0.2.0 sends no such count. Nor are losses of the unmarked probes that a cell orders counted so.

@@ -12,7 +12,7 @@ import pytest
 from hopsight.api.client import Refused
 from hopsight.base.config import load_config
 from hopsight.base.records import Intent, Outcome, Seal, batch_id
-from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import LedgerUnavailable
 
 pytestmark = pytest.mark.cluster

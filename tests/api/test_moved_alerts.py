@@ -19,7 +19,6 @@ from hopsight.ledger import codec, keys
 from hopsight.ledger.alerts import reader
 from hopsight.ledger.alerts.deliveries import Deliveries
 from hopsight.ledger.alerts.mover import AlertMover
-from hopsight.ledger.alerts.packed import EVENTS_PER_PACK
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.alerts.summaries import PAGE
 from hopsight.ledger.archive.alert_files import AlertFiles
@@ -27,6 +26,7 @@ from hopsight.ledger.archive.index import ArchiveIndex
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd.calls import delete_under, get, get_under, put
 from hopsight.ledger.history import History
+from hopsight.ledger.keys import EVENTS_PER_PACK
 from hopsight.notify.webhooks import WebhookNotifier
 
 pytestmark = pytest.mark.cluster

@@ -14,9 +14,9 @@ import pytest
 from hopsight.base.config import load_config
 from hopsight.base.records import Evidence, Intent, Outcome, Seal, Tally, batch_id
 from hopsight.ledger import topologies
-from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.files import Archive, ArchiveUnavailable
 from hopsight.ledger.archive.index import ArchiveIndex
+from hopsight.ledger.archiver import Archiver
 from hopsight.plan.rounds import NICS, Plan, segment
 from hopsight.status.curves import Curves
 from hopsight.topology.fabric import Fabric

@@ -10,7 +10,7 @@ import pytest
 
 from hopsight.base.config import load_config
 from hopsight.base.records import Intent, Outcome, Seal, batch_id
-from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger.archiver import Archiver
 from hopsight.plan.rounds import NICS, RACKS, SWITCHES, Plan, routing_of, segment
 
 pytestmark = pytest.mark.cluster

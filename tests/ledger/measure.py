@@ -13,7 +13,7 @@ import numpy as np
 
 from hopsight.base.records import Intent, Outcome, Seal, batch_id
 from hopsight.cluster.supervisor import group_members
-from hopsight.ledger.archive import archiver
+from hopsight.ledger import archiver
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.codec import encode_seal
 from hopsight.ledger.outcomes import Selection

@@ -9,9 +9,9 @@ from hopsight.api.retention import Retention
 from hopsight.base.records import Coverage, Tally
 from hopsight.base.repairs import Label, LabelImport, Verification
 from hopsight.ledger import ages, keys
-from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.clock import ArchiveClock
 from hopsight.ledger.archive.files import SECONDS_PER_DAY
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.etcd.calls import get_under
 from hopsight.ledger.repairs import verifications
 from hopsight.ledger.repairs.labels import LabelStore

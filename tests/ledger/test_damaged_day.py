@@ -12,9 +12,9 @@ import pytest
 from hopsight.api.sql import Query
 from hopsight.base.inputs import BadInput
 from hopsight.ledger.archive import files as archive
-from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.files import SECONDS_PER_DAY, Archive, Hole
 from hopsight.ledger.archive.index import ArchiveIndex
+from hopsight.ledger.archiver import Archiver
 
 pytestmark = pytest.mark.cluster
 

@@ -9,7 +9,7 @@ from functools import partial
 import pytest
 
 from hopsight.ledger import keys
-from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd.calls import get, rpc
 from hopsight.ledger.lineage import Lineage

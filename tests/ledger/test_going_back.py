@@ -9,7 +9,7 @@ import pytest
 
 from hopsight.base.records import MAX_BATCH, Intent, Outcome, Seal, batch_id, epoch_of
 from hopsight.ledger import keys
-from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.etcd.calls import get, put
 from hopsight.localizer.alerts.writer import AlertWriter
 

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from hopsight.base.records import Coverage, Intent, Notice, OpenBatch, Outcome, batch_id
-from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import POSITIONS_TRIED, LedgerUnavailable
 from hopsight.ledger.etcd.calls import Member, rpc
 from hopsight.ledger.history import NotOpen

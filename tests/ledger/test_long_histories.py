@@ -17,8 +17,8 @@ from hopsight.base.controls import Applied, Change, Controls, Place, Signed
 from hopsight.base.records import AlertEvent
 from hopsight.base.repairs import Verification
 from hopsight.ledger import applied, keys
-from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.files import ArchiveUnavailable
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.etcd.calls import get
 from hopsight.ledger.repairs import verifications
 from hopsight.ledger.repairs.labels import LabelStore

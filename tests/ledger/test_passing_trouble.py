@@ -12,9 +12,9 @@ from functools import partial
 import pytest
 
 from hopsight.base.config import split_address
-from hopsight.ledger.archive import archiver
-from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger import archiver
 from hopsight.ledger.archive.files import SECONDS_PER_DAY, Archive
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.etcd.calls import MAX_TXN_OPS, Member, get_under, put, rpc
 from hopsight.ledger.etcd.channels import CallTimedOut
 from hopsight.ledger.store import advice, contents

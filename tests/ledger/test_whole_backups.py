@@ -8,9 +8,8 @@ import pytest
 
 from hopsight.api.sql_worker import answer
 from hopsight.base.records import AlertEvent
-from hopsight.ledger import keys
+from hopsight.ledger import archiver, keys
 from hopsight.ledger.alerts.mover import AlertMover
-from hopsight.ledger.archive import archiver
 from hopsight.ledger.archive.alert_files import AlertFiles
 from hopsight.ledger.archive.index import ArchiveIndex
 from hopsight.ledger.etcd.calls import delete_under, get

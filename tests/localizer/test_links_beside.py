@@ -6,14 +6,14 @@ from hopsight.base.records import Wait
 from hopsight.localizer.alerts.events import Events
 from hopsight.localizer.evidence.known import on_port
 from hopsight.localizer.evidence.places import BY_ALL, ENTERING, LEAVING
-from hopsight.localizer.experiment.findings import Findings
-from hopsight.localizer.experiment.standing import weigh_in_place
 from hopsight.localizer.inference.candidates import best_weighing
+from hopsight.localizer.inference.experiment.findings import Findings
 from hopsight.localizer.inference.proof import check
 from hopsight.localizer.inference.several_links import one_link_of
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.inference.work import allowance
 from hopsight.localizer.search.followed import Followed
+from hopsight.localizer.search.standing import weigh_in_place
 from hopsight.localizer.search.trial import Aim
 from hopsight.topology.graph import DOWN, LOWER, NONE, UPPER, port_towards, ports_of
 

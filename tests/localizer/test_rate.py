@@ -5,7 +5,7 @@ import pytest
 
 from hopsight.base.records import Loss, Part
 from hopsight.localizer.alerts.events import Events
-from hopsight.localizer.experiment.findings import Findings
+from hopsight.localizer.inference.experiment.findings import Findings
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN
 

@@ -10,7 +10,7 @@ from hopsight.cluster.shadows import LONE, SENT, SHADOW, Shadowed
 from hopsight.localizer.cells.cell import edge_of, site_of
 from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.inference.candidates import best_weighing
-from hopsight.localizer.inference.shadows.vouched import weigh_as_sighted
+from hopsight.localizer.inference.vouched import weigh_as_sighted
 from hopsight.localizer.inference.work import allowance
 from hopsight.localizer.search.room import Room
 from hopsight.localizer.search.shadows import MOST_SHADOWED

@@ -8,7 +8,7 @@ import pytest
 from hopsight.cluster.shadows import LONE, SENT, SEVERAL, SHADOW, Shadowed
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.shadows.sightings import Sighting
-from hopsight.localizer.inference.shadows.vouched import weigh_as_sighted
+from hopsight.localizer.inference.vouched import weigh_as_sighted
 from hopsight.localizer.inference.work import allowance
 from hopsight.localizer.tuning import RIVAL_ODDS
 from hopsight.plan.rounds import RUN, SWITCHES, Plan, segment

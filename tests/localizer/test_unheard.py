@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from hopsight.localizer.coverage.unheard import WAITED_PERIODS
+from hopsight.localizer.bounds.unheard import WAITED_PERIODS
 from hopsight.plan.rounds import NICS, REPEAT, SWITCHES, Plan, segment
 from hopsight.prober.repeats import RepeatCounts
 from hopsight.topology.graph import DOWN, UP

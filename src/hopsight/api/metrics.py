@@ -19,7 +19,7 @@ from hopsight.base.inputs import BadInput
 from hopsight.base.records import Notice, Severity
 from hopsight.ledger.alerts.deliveries import Deliveries
 from hopsight.ledger.alerts.state import AlertState
-from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.store.reports import ask
 from hopsight.notify.notifier import Notifier

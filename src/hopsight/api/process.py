@@ -21,7 +21,7 @@ from hopsight.api.web.routes import with_console
 from hopsight.base.config import Config, split_address
 from hopsight.cluster.stand_in import FOLDER
 from hopsight.cluster.topology_cache import CachedTopology
-from hopsight.ledger.archive import archiver
+from hopsight.ledger import archiver
 from hopsight.ledger.client import Ledger
 from hopsight.ledger.history import History
 from hopsight.notify import relay

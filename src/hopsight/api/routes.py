@@ -41,8 +41,8 @@ from hopsight.base.logs import end_process
 from hopsight.base.records import AlertEvent
 from hopsight.base.versions import NewerRecord
 from hopsight.ledger.alerts.state import AlertState
-from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.files import Hole
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import UNDATED, Ledger, LedgerUnavailable, Overtaken
 from hopsight.ledger.etcd.calls import RequestTooLarge
 from hopsight.ledger.history import History, NotOpen

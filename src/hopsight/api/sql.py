@@ -23,8 +23,8 @@ from hopsight.base.records import AlertEvent, Outcome
 from hopsight.ledger.alerts.forgotten import unlisted_events
 from hopsight.ledger.archive.files import ArchiveUnavailable, Hole
 from hopsight.ledger.archive.parquet import SCHEMA
-from hopsight.ledger.archive.scan import Scan
 from hopsight.ledger.client import LedgerUnavailable
+from hopsight.ledger.scan import Scan
 from hopsight.ledger.topologies import NOT_STORED
 
 ROWS_PER_BATCH = 8192

@@ -29,9 +29,9 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import FAULT
 from hopsight.localizer.evidence.losses import ROW
 from hopsight.localizer.evidence.merging import Merger
-from hopsight.localizer.inference import controls, echoes, neighbours, uncopied
+from hopsight.localizer.inference import controls, echoes, neighbours, uncopied, vouched
 from hopsight.localizer.inference.fit import probed_by, size_of
-from hopsight.localizer.inference.shadows import sightings, vouched
+from hopsight.localizer.inference.shadows import sightings
 from hopsight.localizer.inference.shadows.causes import CAUSE
 from hopsight.localizer.search import doubt
 from hopsight.localizer.search.trial import Aim, Stage, Trial

@@ -42,6 +42,7 @@ ALERTS_OPEN = b"hopsight/alerts-open/"  # a page's last position -> the alerts o
 ALERTS_INDEX = b"hopsight/alerts-index/"  # the same -> its events, by switch and by probe
 ALERTS_FILE = b"hopsight/alerts-file/"  # the same -> the name of its file in the archive
 ALERTS_PACK = b"hopsight/alerts-pack/"  # last position -> some events of such a file: see alerts/packed.py
+EVENTS_PER_PACK = 100  # a part of the stored form. A whole page of large events could pass etcd's limit on a request
 ALERTS_MOVED = CHECKED + b"alerts-moved"  # the position up to which only the alerts that were then open are in etcd
 CURVE = b"hopsight/curve/"  # switch -> its last alert's loss over time
 

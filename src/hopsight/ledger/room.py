@@ -10,9 +10,9 @@ from dataclasses import dataclass
 
 from hopsight.base.config import Archive
 from hopsight.ledger import keys
-from hopsight.ledger.alerts.packed import EVENTS_PER_PACK
 from hopsight.ledger.etcd.calls import Etcd, NotPermitted, end_of, found, get, rpc, times_written
 from hopsight.ledger.etcd.channels import CallFailed
+from hopsight.ledger.keys import EVENTS_PER_PACK
 
 MOST_BYTES = 6 * 2**30  # three quarters of the stores' quota, at which etcd refuses every write for good
 FULL_RATE_BYTES = 2**30  # chosen: probers send at their full rate while the backlog is smaller

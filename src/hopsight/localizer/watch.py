@@ -4,7 +4,7 @@ import numpy as np
 
 from hopsight.cluster import messages
 from hopsight.cluster.shadows import Shadowed
-from hopsight.localizer.coverage.healthy import LossBounds
+from hopsight.localizer.bounds.healthy import LossBounds
 from hopsight.localizer.coverage.survey import Surveyor
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.search.orders import Dispatcher

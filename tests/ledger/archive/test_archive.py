@@ -8,9 +8,9 @@ import pytest
 from pyarrow.fs import FileSelector
 
 from hopsight.base.records import Intent, Outcome, batch_id
-from hopsight.ledger.archive import archiver
-from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger import archiver
 from hopsight.ledger.archive.files import SECONDS_PER_DAY, ArchiveUnavailable
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.history import BadCursor
 from hopsight.ledger.outcomes import outcome_of
 from hopsight.security import keys

@@ -13,10 +13,10 @@ import pyarrow.fs
 import pytest
 
 from hopsight.base.config import Config
-from hopsight.ledger.archive import archiver
+from hopsight.ledger import archiver
 from hopsight.ledger.archive import files as archive
-from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.files import Archive, ArchiveUnavailable
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.history import History
 
 pytestmark = pytest.mark.cluster

@@ -13,9 +13,9 @@ from hopsight.ledger import keys, topologies
 from hopsight.ledger.alerts.forgotten import unlisted_events
 from hopsight.ledger.archive import clock
 from hopsight.ledger.archive.alert_files import AlertHole
-from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.files import SECONDS_PER_DAY, Archive, ArchiveUnavailable
 from hopsight.ledger.archive.index import ArchiveIndex
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.etcd.calls import delete_under, put
 from hopsight.ledger.rollback import note_loss
 from tests.ledger.test_confirmed_topology import FABRICS

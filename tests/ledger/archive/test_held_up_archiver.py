@@ -3,7 +3,7 @@
 import pytest
 
 from hopsight.ledger import backlog
-from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.etcd.calls import Member
 from hopsight.ledger.etcd.channels import CallTimedOut
 from hopsight.ledger.store import backup

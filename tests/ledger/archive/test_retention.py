@@ -7,13 +7,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopsight.ledger.archive import archiver
+from hopsight.ledger import archiver
+from hopsight.ledger import scan as archive_scan
 from hopsight.ledger.archive import clock as archive_clock
 from hopsight.ledger.archive import files as archive
 from hopsight.ledger.archive import index as archive_index
-from hopsight.ledger.archive import scan as archive_scan
-from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.files import SECONDS_PER_DAY, Archive, Hole
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.store import backup
 from hopsight.ledger.store.founding import allow_first_start
 

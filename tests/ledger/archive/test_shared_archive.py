@@ -9,10 +9,10 @@ import pytest
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import LostWrites
 from hopsight.ledger.alerts.forgotten import unlisted_events
-from hopsight.ledger.archive.archiver import Archiver
 from hopsight.ledger.archive.files import SECONDS_PER_DAY, ArchiveUnavailable, Segment
-from hopsight.ledger.archive.scan import Scan
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.rollback import note_loss
+from hopsight.ledger.scan import Scan
 from tests.ledger.conftest import Stores, wrong_clock
 from tests.ledger.test_whole_backups import move_to_archive, write_old_alerts
 

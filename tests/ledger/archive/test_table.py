@@ -5,7 +5,7 @@ import threading
 import pytest
 
 from hopsight.api.sql import Query
-from hopsight.ledger.archive.scan import Scan
+from hopsight.ledger.scan import Scan
 from tests.ledger.archive.test_retention import archive_files
 
 pytestmark = pytest.mark.cluster

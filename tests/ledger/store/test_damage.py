@@ -10,7 +10,7 @@ import pytest
 
 from hopsight.base.records import AlertEvent
 from hopsight.ledger import codec
-from hopsight.ledger.archive.archiver import Archiver
+from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd.calls import put
 

@@ -9,8 +9,7 @@ import yaml
 
 from hopsight.base.config import load_config
 from hopsight.cluster.supervisor import ProcessGroup
-from hopsight.ledger import room
-from hopsight.ledger.archive import archiver
+from hopsight.ledger import archiver, room
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.etcd.calls import end_of, get, put, rpc
 from hopsight.ledger.keys import ROOT

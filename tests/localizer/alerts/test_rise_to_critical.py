@@ -13,9 +13,9 @@ from hopsight.localizer.alerts.alerting import Alerting
 from hopsight.localizer.alerts.events import Events
 from hopsight.localizer.alerts.writer import AlertWriter
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.experiment.findings import Findings
-from hopsight.localizer.experiment.repeats import change_in_loss
 from hopsight.localizer.inference.candidates import best_weighing
+from hopsight.localizer.inference.experiment.findings import Findings
+from hopsight.localizer.inference.experiment.repeats import change_in_loss
 from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.tuning import ACTIVE_S, PRECISE_ODDS

@@ -8,8 +8,8 @@ from hopsight.cli import display
 from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.alerts.events import Events
 from hopsight.localizer.evidence.losses import EATEN
-from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.inference import proof
+from hopsight.localizer.inference.experiment.findings import Findings
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN
 

@@ -13,8 +13,8 @@ from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import HOST
 from hopsight.localizer.evidence.places import BY_SIDE, ENTERING, LEAVING, SIDE
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS
-from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.inference.candidates import best_weighing
+from hopsight.localizer.inference.experiment.findings import Findings
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.trial import Aim
 from hopsight.localizer.tuning import RECENT_S

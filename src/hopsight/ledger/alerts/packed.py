@@ -9,8 +9,8 @@ import zstandard
 
 from hopsight.ledger import codec, keys
 from hopsight.ledger.etcd.calls import Message, get, put
+from hopsight.ledger.keys import EVENTS_PER_PACK
 
-EVENTS_PER_PACK = 100  # a part of the stored form. A whole page of large events could pass etcd's limit on a request
 ZSTD_LEVEL = 9  # chosen: they are written once, and kept for ever
 
 

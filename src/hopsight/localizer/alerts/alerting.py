@@ -17,7 +17,6 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.flows import NEARLY_ALL
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
-from hopsight.localizer.experiment.experiments import RATE_CHANGE, Experiments, is_rough, least_change
 from hopsight.localizer.inference.causes import back_amid_losses, back_with_earlier_fault
 from hopsight.localizer.inference.either import Stopped
 from hopsight.localizer.inference.look_alikes import had_a_mirror
@@ -25,6 +24,7 @@ from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.inference.rivals import is_on_link
+from hopsight.localizer.search.experiments import RATE_CHANGE, Experiments, is_rough, least_change
 from hopsight.localizer.search.retest import is_out_of_use
 from hopsight.localizer.search.spells import inherit
 from hopsight.localizer.search.trial import Stage, Trial

@@ -29,9 +29,9 @@ from hopsight.localizer.evidence.places import (
     WAY,
 )
 from hopsight.localizer.evidence.policers import LOOPBACKS
-from hopsight.localizer.experiment.findings import DETAILS, Findings
 from hopsight.localizer.inference import causes, either
 from hopsight.localizer.inference.elsewhere import ports_of_part
+from hopsight.localizer.inference.experiment.findings import DETAILS, Findings
 from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof

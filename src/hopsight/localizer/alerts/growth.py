@@ -20,7 +20,7 @@ from typing import get_args
 
 from hopsight.base.records import AlertEvent, Growth, Part
 from hopsight.localizer.evidence.flows import NEARLY_ALL
-from hopsight.localizer.experiment.repeats import AGREEING, change_in_loss
+from hopsight.localizer.inference.experiment.repeats import AGREEING, change_in_loss
 from hopsight.localizer.tuning import QUIET_S, WIDE_MARGIN
 from hopsight.plan.classes import is_within
 

@@ -6,7 +6,7 @@ Loopbacks that are lost anywhere on their way count against the link. Only marke
 import numpy as np
 
 from hopsight.base.records import Reason
-from hopsight.localizer.coverage.loss_limit import LossLimit
+from hopsight.localizer.bounds.loss_limit import LossLimit
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.side_links import LATE_S

@@ -6,8 +6,8 @@ import numpy as np
 
 from hopsight.base.records import OVERLAID, Coverage, Notice, Reason, Suspect, Tally, Wait
 from hopsight.cluster import messages
+from hopsight.localizer.bounds.healthy import LossBounds
 from hopsight.localizer.coverage import untested
-from hopsight.localizer.coverage.healthy import LossBounds
 from hopsight.localizer.coverage.lossy_links import LossyLinks
 from hopsight.localizer.coverage.mirror_health import MirrorHealth
 from hopsight.localizer.coverage.notices.notices import Notices

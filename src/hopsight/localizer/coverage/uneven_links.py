@@ -11,7 +11,7 @@ import numpy as np
 
 from hopsight.base.jit import kernel
 from hopsight.cluster.messages import UNMARKED
-from hopsight.localizer.coverage.healthy import PERIODS
+from hopsight.localizer.bounds.healthy import PERIODS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
 from hopsight.localizer.evidence.losses import SHORT_ROW, LossLog, shortened, take

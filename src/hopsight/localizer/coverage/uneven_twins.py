@@ -8,7 +8,7 @@ those of its twins, whose probes go on to the same racks and meet the same cause
 import numpy as np
 
 from hopsight.cluster.messages import LARGE, UNMARKED
-from hopsight.localizer.coverage.healthy import PERIODS
+from hopsight.localizer.bounds.healthy import PERIODS
 from hopsight.localizer.coverage.uneven_links import APART_S, LEAST_SHARE
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.tuning import BACKGROUND, HEALTHY_ODDS, RECENT_S, WIDE_MARGIN

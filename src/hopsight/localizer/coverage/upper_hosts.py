@@ -9,7 +9,7 @@ import math
 import numpy as np
 
 from hopsight.base.records import Reason
-from hopsight.localizer.coverage.loss_limit import LossLimit
+from hopsight.localizer.bounds.loss_limit import LossLimit
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.upper_hosts import KEPT_S
 from hopsight.localizer.inference.odds import odds_against

@@ -5,7 +5,7 @@ from itertools import compress
 import numpy as np
 
 from hopsight.base.records import Reason
-from hopsight.localizer.coverage.healthy import LossBounds, best_of
+from hopsight.localizer.bounds.healthy import LossBounds, best_of
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.tuning import HEALTHY_ODDS, LOUD, WIDE_MARGIN
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN

@@ -7,7 +7,7 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import BY_ALL, BY_CHIP, BY_SIDE, SIDE, side_at
-from hopsight.localizer.experiment.findings import Findings
+from hopsight.localizer.inference.experiment.findings import Findings
 from hopsight.localizer.inference.neighbours import odds_of_hidden_links
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.rivals import is_on_link

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.cluster.messages import LARGE, SCATTERED, WHOLE_RUN
-from hopsight.localizer.experiment.table import shared_stage
+from hopsight.localizer.inference.experiment.table import shared_stage
 from hopsight.localizer.inference.patterns import OUTAGE
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import GROSS_LOSS, LEAST_EVENTS, SURE, TINY_SHARE

@@ -8,8 +8,8 @@ from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, hops_at, last_hops, next_hops, take
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import BY_PORT, LEAVING
-from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.inference.controls import routed_lost_at
+from hopsight.localizer.inference.experiment.findings import Findings
 from hopsight.localizer.inference.link_faults import is_on_dead_links
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.inference.rivals import is_on_link

@@ -14,7 +14,6 @@ from hopsight.localizer.evidence.known import changed
 from hopsight.localizer.evidence.losses import EATEN, take
 from hopsight.localizer.evidence.places import BY_ALL
 from hopsight.localizer.evidence.policers import LOOPBACKS
-from hopsight.localizer.experiment.standing import weigh_in_place
 from hopsight.localizer.inference.elsewhere import is_narrow, rows_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
@@ -41,6 +40,7 @@ from hopsight.localizer.search.leads import (
 )
 from hopsight.localizer.search.retest import count_retest, is_out_of_use
 from hopsight.localizer.search.screen import LOUDER, QUIETER, Screen
+from hopsight.localizer.search.standing import weigh_in_place
 from hopsight.localizer.search.stopping import (
     count_telling,
     has_enough,

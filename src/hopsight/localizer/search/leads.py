@@ -10,8 +10,8 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY, changed
 from hopsight.localizer.evidence.losses import EATEN, HOST, SHOWN, hops_at, last_hops, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_SIDE, ENTERING, LEAVING, PROBES
-from hopsight.localizer.experiment.table import shared_stage
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there, weigh_elsewhere
+from hopsight.localizer.inference.experiment.table import shared_stage
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.last_uplink import is_last_way_down
 from hopsight.localizer.inference.look_alikes import may_be_hosts

@@ -15,8 +15,8 @@ import numpy as np
 from hopsight.cluster import messages
 from hopsight.cluster.messages import FOR_NEW_PAGE, LARGE, SORTS, WHOLE_RUN
 from hopsight.cluster.shadows import SHADOW_KEYS
+from hopsight.localizer.bounds.healthy import LossBounds
 from hopsight.localizer.budget import between
-from hopsight.localizer.coverage.healthy import LossBounds
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import EATEN

@@ -10,7 +10,7 @@ from dataclasses import replace
 import numpy as np
 
 from hopsight.cluster.messages import SLOW_HOST
-from hopsight.localizer.coverage.healthy import LossBounds
+from hopsight.localizer.bounds.healthy import LossBounds
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import hops_at

@@ -7,7 +7,7 @@ journal/slow-count.md has the working.
 
 import numpy as np
 
-from hopsight.localizer.coverage.healthy import LossBounds
+from hopsight.localizer.bounds.healthy import LossBounds
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.search.screen import QUIETER, Screen
 from hopsight.localizer.search.top_ups import KINDS, are_possible, streams_for

@@ -7,8 +7,8 @@ baseline's, spread as evenly, which count in the same test, with their losses: i
 
 import numpy as np
 
-from hopsight.localizer.coverage.healthy import LossBounds, best_of
-from hopsight.localizer.coverage.loss_limit import LOSS_COST
+from hopsight.localizer.bounds.healthy import LossBounds, best_of
+from hopsight.localizer.bounds.loss_limit import LOSS_COST
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.mirrors import LOSSY_SHARE
 from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES

@@ -9,7 +9,7 @@ import numpy as np
 
 from hopsight.base.records import Wait
 from hopsight.cluster.messages import LARGE, PINNED
-from hopsight.localizer.coverage.healthy import LossBounds
+from hopsight.localizer.bounds.healthy import LossBounds
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.members import has_bundle
@@ -24,7 +24,7 @@ from hopsight.localizer.inference.outages import weigh_as_outages
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.policed import takes_only_some_flows
 from hopsight.localizer.inference.proof import Proof, check
-from hopsight.localizer.inference.shadows.vouched import weigh_as_sighted
+from hopsight.localizer.inference.vouched import weigh_as_sighted
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.inference.work import MOST_WORK, PASS_WORK, PER_LOGGED, PER_WEIGHING, WORK_SHARE, allowance
 from hopsight.localizer.inference.worse_leaf import weigh_as_worse_leaf

@@ -14,8 +14,8 @@ from hopsight.base.records import Arm, Comparison, Part
 from hopsight.cluster.messages import PINNED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WHOLE_CHIP, ENTERING
-from hopsight.localizer.experiment.rate import Rate, rate_of, supposed_ways
-from hopsight.localizer.experiment.table import (
+from hopsight.localizer.inference.experiment.rate import Rate, rate_of, supposed_ways
+from hopsight.localizer.inference.experiment.table import (
     BACK,
     BELYING,
     CLASS,

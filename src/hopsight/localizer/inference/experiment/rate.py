@@ -9,7 +9,7 @@ from hopsight.base.records import Arm, Loss
 from hopsight.cluster.messages import SORTS
 from hopsight.localizer.evidence.known import is_hit
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, BY_WAY, SIDE, WAY, side_at
-from hopsight.localizer.experiment.table import (
+from hopsight.localizer.inference.experiment.table import (
     CLASS,
     EVENTS,
     HERE,

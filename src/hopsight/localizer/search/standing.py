@@ -13,8 +13,8 @@ from hopsight.localizer.evidence.known import changed
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT
-from hopsight.localizer.experiment.findings import Findings
 from hopsight.localizer.inference.elsewhere import may_be_there, ports_of_part
+from hopsight.localizer.inference.experiment.findings import Findings
 from hopsight.localizer.inference.fit import probed_by, size_of
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.weigh import Weighing, weigh

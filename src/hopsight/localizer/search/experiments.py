@@ -12,10 +12,10 @@ from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.losses import SHOWN
-from hopsight.localizer.experiment.findings import DETAILS, Findings
-from hopsight.localizer.experiment.rate import Rate
-from hopsight.localizer.experiment.repeats import change_in_loss
-from hopsight.localizer.experiment.table import chip_mates_across
+from hopsight.localizer.inference.experiment.findings import DETAILS, Findings
+from hopsight.localizer.inference.experiment.rate import Rate
+from hopsight.localizer.inference.experiment.repeats import change_in_loss
+from hopsight.localizer.inference.experiment.table import chip_mates_across
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import QUEUE, RANDOM
 from hopsight.localizer.search.aim import Aim

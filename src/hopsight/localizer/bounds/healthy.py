@@ -19,8 +19,8 @@ import numpy as np
 
 from hopsight.base.jit import hot, kernel, signed
 from hopsight.cluster.messages import LARGE, SLOW_HOST, SORTS, UNMARKED, WHOLE_RUN
-from hopsight.localizer.coverage.loss_limit import LOSS_COST, LossLimit
-from hopsight.localizer.coverage.unheard import WAITED_PERIODS, UnheardLosses, counted_hops, is_counted_at
+from hopsight.localizer.bounds.loss_limit import LOSS_COST, LossLimit
+from hopsight.localizer.bounds.unheard import WAITED_PERIODS, UnheardLosses, counted_hops, is_counted_at
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
 from hopsight.localizer.evidence.losses import HOST, is_placed, shortened, take, weight_of

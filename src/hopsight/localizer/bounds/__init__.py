@@ -1,0 +1,1 @@
+"""The most loss that each switch can have, given its probes. Coverage and the search both go by it."""
