@@ -11,4 +11,8 @@
 
 **Fix.** A loud link no longer displaces an earlier fault of its whole switch (`tests/lab/sim/test_open_faults.py::test_a_loud_link_is_listed_beside_an_earlier_black_hole_and_pages`), and [CLI13](CLI13.md) is mostly mended.
 
-**What is left.** In the listed tests the second fault is [N228](N228.md)'s, which no probe can put on the ToR. To name the whole ToR for it would page falsely where a leaf loses the same probes.
+**A second fault that cannot be named.** In the listed tests it is [N228](N228.md)'s, which no probe can put on the ToR. To name the whole ToR for it would page falsely where a leaf loses the same probes, and so would a further part.
+So the alert says less. Once its trial has for 5 s had a lead that is due a page, and that neither its own faults nor any known cause explains, an update sets `has_unlocated_loss`, and the summary says that other packets are lost at or next to the switch.
+That update pages nobody. It is taken back 10 s after the last such weighing, and outlives a takeover (`tests/lab/sim/test_beneath_an_alert.py::test_the_alert_says_that_more_is_lost_than_it_names_for_as_long_as_that_is_so`).
+
+**What is left.** The second fault is still not named, and `no_fault_hidden` reads only an alert's parts.

@@ -27,4 +27,5 @@ In two runs at full size before that fix, 3 rates of 796 were out by more than 4
 The table no longer takes those from the pass that opened its trial, which is their likely source. The other two, of one alert, told 2% as 0.3%, from three losses at a ToR without egress copies. Its routed probes were counted, and their losses were not, since a host may have had them.
 Those probes are now left out. So is a link to a neighbour that loses far more, and small probes alone give a rate only from eight losses. [details-mended.md](../details-mended.md) has them all.
 
-**What is left.** Three or four losses are now and then out by a factor of 4 by chance. The alert's text gives such a rate as its interval, but the API's `estimate` is still there.
+**What is left.** Three or four losses are now and then out by a factor of 4 by chance. The alert's text and the console give such a rate only as its interval, but the API's `estimate` is still there.
+At full size 2% to 7% of events have so rough a rate, and about 1% of alerts never get a better one. A null there would break the readers of `ebbdb235`, and the check of rates would count each as wrong.

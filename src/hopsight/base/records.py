@@ -206,6 +206,7 @@ class AlertEvent(Part, _Heading):
 
     parts: list[Part] = []  # each faulty part, the gravest first, if there are several
     open_faults: list[Part] = []  # if several were proved: where each is. It resolves only once all have ended
+    has_unlocated_loss: bool = False  # it names only links or a chip, and other probes vanish at or next to its switch
     page: int = 0  # 1 as it fires, and one more each time it grows; 0 in events from before pages were counted
     grew: Growth | None = None  # how, in an update that pages anew: see localizer/growth.py
     by: str | None = None  # who acknowledged
@@ -215,6 +216,11 @@ class AlertEvent(Part, _Heading):
     @property
     def all_parts(self) -> list[Part]:
         return self.parts or [self]
+
+    @property
+    def is_narrow(self) -> bool:
+        """Whether it names only links or chips, and none of its parts is the whole switch."""
+        return all(part.width < 2 for part in self.all_parts)
 
     @property
     def suspects(self) -> list[str]:

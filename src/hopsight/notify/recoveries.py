@@ -36,6 +36,8 @@ class Message(NamedTuple):
         for part in (fields, *fields["parts"]):
             if not part["arms"]:  # as in an event that was stored before alerts had any
                 del part["arms"]
+        if not event.has_unlocated_loss:
+            del fields["has_unlocated_loss"]
         data = {"summary": describe_event(event), **fields, "generation": generation}
         return cls(f"alert.{event.state}", event.at, data)
 

@@ -23,6 +23,7 @@ _GROWTHS = {
     "relapse": "it has come back after passing a verification",
 }
 ROUGH_RATE = 6  # derived: the interval of a rate from five losses or fewer is so wide, and is told in its place
+UNLOCATED = "other packets are lost at or next to this switch, for a cause that has not been found"
 STALE = "This api node has no ledger or no fresh analysis, so what it says may be out of date."
 
 
@@ -30,7 +31,8 @@ def describe_fault(event: AlertEvent) -> str:
     """For example: tor-0-1 drops 0.11% of packets going down, towards the servers."""
     said = (describe_part(part) + _describe_causes(part) for part in event.all_parts if part.claims_loss)
     seen = [part.either.seen + _describe_causes(part) for part in event.all_parts if part.either and part.either.seen]
-    return "; and ".join(seen + [f"{event.switch} {text}" for text in ["; and ".join(said)] if text])
+    claims = [f"{event.switch} {text}" for text in ["; and ".join(said)] if text]
+    return "; and ".join(seen + claims + [UNLOCATED] * event.has_unlocated_loss)
 
 
 def _describe_causes(part: Part) -> str:

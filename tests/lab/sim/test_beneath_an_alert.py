@@ -1,9 +1,12 @@
 """A ToR whose alert names a host's port: drains go by what the rest of it is shown to be."""
 
+from itertools import groupby
+
 import pytest
 
 from hopsight.base.records import Reason
 from hopsight.localizer.coverage.survey import Surveyor
+from hopsight.status.wording import UNLOCATED, describe_fault
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import ZERO, Simulation
 
@@ -37,3 +40,17 @@ def test_the_rest_is_healthy_if_nothing_else_is_wrong(monkeypatch: pytest.Monkey
 @pytest.mark.parametrize("rate", [0.02, 0.005])
 def test_it_never_is_while_an_uplink_loses_what_no_alert_can_name(monkeypatch: pytest.MonkeyPatch, rate: float) -> None:
     assert healthy_share(monkeypatch, *SPRAYS_WITHOUT_LOOPBACKS, UPLINK | {"rate": rate}) == 0
+
+
+def test_the_alert_says_that_more_is_lost_than_it_names_for_as_long_as_that_is_so() -> None:
+    """The localizer that said so is killed meanwhile."""
+    restart = {"at": 14, "for": 1, "kind": "kill", "process": "analyzer-0"}
+    events = [PORT, *SPRAYS_WITHOUT_LOOPBACKS, UPLINK | {"at": 5, "for": 19, "rate": 0.02}, restart]
+    fields = {"duration": 40, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": events}
+    (simulation := Simulation(Scenario.model_validate(fields))).run(until=40)
+    told = simulation.ledger.alerts
+    changes = [next(same) for _, same in groupby(told, lambda each: each[1].has_unlocated_loss)]
+    _, (said_at, said), (ended_at, _) = changes
+    assert 5 < said_at - ZERO < 15 and 24 < ended_at - ZERO < 39
+    assert describe_fault(said).endswith(UNLOCATED) and said.peer == PORT["peer"]
+    assert {event.page for _, event in told} == {1}

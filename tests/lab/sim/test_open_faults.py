@@ -34,6 +34,19 @@ def test_a_loud_link_keeps_its_alert_when_the_spine_that_names_it_begins_to_lose
         assert [part.peer for part in run.ledger.latest_alerts()["spine-0-0"].parts] == ["leaf-1-0", None]
 
 
+def test_so_does_a_loud_uplink_that_its_tor_names(monkeypatch) -> None:
+    def check_tor_only(evidence, weighing, now: float):
+        is_held = evidence.site.name_of(weighing.fault["node"]) == "leaf-0-0"
+        return Wait.far_end if is_held else check(evidence, weighing, now)
+
+    monkeypatch.setattr("hopsight.localizer.search.trials.check", check_tor_only)
+    link = {"at": 1, "kind": "loss", "switch": "leaf-0-0", "peer": TOR, "rate": 0.02, "stage": "egress"}
+    tor = {"at": 7, "kind": "loss", "switch": TOR, "rate": 0.001, "direction": "up", "stage": "egress"}
+    run = simulation(85100000, 18, link, tor, leaves_per_pod=4)
+    assert not list(no_false_all_clear(run.run(until=18)))
+    assert [part.peer for part in run.ledger.latest_alerts()[TOR].parts] == ["leaf-0-0", None]
+
+
 def test_a_new_localizer_knows_of_an_earlier_fault_that_no_probe_can_meet() -> None:
     """Only full-size packets for the rack's hosts were lost, and those are now off."""
     first = {"at": 1, "kind": "loss", "switch": TOR, "rate": 0.02, "direction": "down", "min_bytes": 1470}

@@ -380,12 +380,15 @@ class Alerting:
         return bool(is_due and self._restate(trial, said, {}, now))
 
     def _store_faults(self, trial: Trial, now: float) -> bool:
-        """A further fault may change nothing that the alert says. It is still written, for the next localizer."""
-        said = self._writer.open(self._site.name_of(trial.node))
-        if not said or not self._parts.is_unstored(trial, now):
+        """Writes what pages nobody: a further fault that changes no part, which the next localizer must know of, or
+        that the switch has loss beside its parts."""
+        if not (said := self._writer.open(self._site.name_of(trial.node))):
             return False
+        change = self._parts.to_store(trial, now) if self._parts.is_unstored(trial, now) else {}
+        if self._parts.has_unlocated_loss(trial, said, now) != said.has_unlocated_loss:
+            change["has_unlocated_loss"] = not said.has_unlocated_loss
         told = {"state": "updated", "at": time.time(), "by": None, "note": None, "grew": None}
-        return self._writer.write(said.model_copy(update=told | self._parts.to_store(trial, now)), now)
+        return bool(change) and self._writer.write(said.model_copy(update=told | change), now)
 
     def _amend(self, trial: Trial, said: AlertEvent, change: dict, now: float) -> bool:
         """Without a new proof. With several parts, the last must have been of the one that is put right."""
@@ -404,6 +407,7 @@ class Alerting:
         """Appends a claim. One that grows pages as a new alert does, so planned work holds it back likewise."""
         said = self._writer.open(event.switch)
         event = self._parts.joined(trial, without_refuted_causes(event), said, now)
+        event.has_unlocated_loss = bool(said and said.has_unlocated_loss and event.is_narrow)
         proof = self._proofs.get(trial.node)
         was_lost = trial.node in self._were_damaging or bool(proof and not proof.delivers_damage)
         rate = self._events.findings(proof, now).rate if proof and said and not event.parts else None

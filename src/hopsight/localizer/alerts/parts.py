@@ -1,11 +1,13 @@
 """One alert for a switch with several faults. A proof is of one part; the others stay as they were last told."""
 
+import math
 from typing import Any
 
 from hopsight.base.records import AlertEvent, Part
 from hopsight.localizer.alerts.events import Events
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.places import BY_ALL
+from hopsight.localizer.inference.rivals import is_on_link
 from hopsight.localizer.search.followed import CHANGE, Followed
 from hopsight.localizer.search.retest import is_out_of_use
 from hopsight.localizer.search.trial import Stage, Trial
@@ -60,6 +62,14 @@ class Parts:
         )
         return any(it.key not in trial.adopted for it in read_back)
 
+    def has_unlocated_loss(self, trial: Trial, said: AlertEvent, now: float) -> bool:
+        """Whether the alert must say that its parts are not all the loss there. No proof can name the rest, and it may
+        be a neighbour's, so it does not page. A localizer that takes the alert over gives it time to show again."""
+        if said.has_unlocated_loss and trial.unlocated[1] == -math.inf:
+            trial.unlocated = now, now
+        since, until = trial.unlocated
+        return said.is_narrow and now - until < 2 * ACTIVE_S and (said.has_unlocated_loss or until - since > ACTIVE_S)
+
     def followed(self, trial: Trial, said: AlertEvent) -> AlertEvent:
         """What the alert says of the fault that the trial weighs, as if that were its only part."""
         own = [part for part in said.parts if self._events.port_of(trial.node, part) not in trial.links]
@@ -105,11 +115,14 @@ class Parts:
         return event.model_copy(update=parts[0].part_fields() | whole)
 
     def _gravity(self, trial: Trial, part: Part, parts: list[Part], now: float) -> tuple:
-        """Wider parts are graver. But above the racks, where traffic can go round the switch, a link that loses more
-        than the rest comes first: its far end may be at fault, and the event's own `peer` is all that names that."""
+        """Wider parts are graver. But a link that loses more than the rest comes first, since its far end may be at
+        fault, and the event's own `peer` is all that names that. No traffic can go round a ToR, so there it does so
+        only if the copies leave the far end in doubt."""
         site, port = self._evidence.site, self._events.port_of(trial.node, part)
         is_loudest = all(part.share_lost >= other.share_lost for other in parts if not other.peer)
-        is_ahead = trial.node < site.fabric.first_tor and port != NONE and site.graph.peer[port] < len(site.fabric)
+        is_open = any(it.port == port and is_on_link.py_func(site.graph, it.fault) for it in trial.faults)
+        is_ahead = port != NONE and site.graph.peer[port] < len(site.fabric)
+        is_ahead = is_ahead and (trial.node < site.fabric.first_tor or is_open)
         is_ahead = is_ahead and is_loudest and not self._evidence.is_drained(trial.node, port, now)
         width = 3 if is_ahead and not all(other.peer for other in parts) else part.width
         return part.severity == "critical", width, part.servers_affected or 0, part.share_lost

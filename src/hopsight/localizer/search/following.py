@@ -170,6 +170,9 @@ class Following:
         first = trial.fault
         if second and first is not None and is_narrow(first) and not NONE != second.fault["port"] == first["port"]:
             self._pursue(trial, second, now)
+        if first is not None and _has_unlocated_loss(trial, now):
+            since, until = trial.unlocated
+            trial.unlocated = since if now - until < SILENT_S else now, now
 
     def close_count(self, trial: Trial, now: float) -> None:
         """Call it before the trial's counts are set to zero."""
@@ -412,6 +415,14 @@ class Following:
             followed.spell.note_masking()
         elif is_going_on:
             followed.spell.end(trial.began_at, now)
+
+
+def _has_unlocated_loss(trial: Trial, now: float) -> bool:
+    """Whether its lead would be due a page, and neither its proved faults nor any other known cause explains that."""
+    if trial.lead is None or trial.is_explained or trial.is_masked or trial.is_congested:
+        return False
+    is_elsewhere = trial.second_at == now or all(it.is_apart or it.count.share_of_lead < 1 / 2 for it in trial.faults)
+    return bool(is_elsewhere and trial.is_doubted and trial.lead["rate"] > SOUGHT[LOUDER] / 2)
 
 
 def _may_be_new_policer(trial: Trial, second: np.void) -> bool:

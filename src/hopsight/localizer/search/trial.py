@@ -26,6 +26,7 @@ class Trial(Suspect):
     adopted: set[tuple[int, ...]] = field(default_factory=set)  # the keys of those that are stored with its alert
     spread_at: float = -math.inf  # when its losses last fitted the whole switch best, whichever way they went
     second_at: float = -math.inf  # when a second fault last seemed likely
+    unlocated: tuple[float, float] = (-math.inf, -math.inf)  # the latest spell of loss that none of its faults explains
     left_at: float = -math.inf  # when it began to leave a second bad link to that link's far end
     worked_on: np.void | None = None  # such a link, while its far end is in maintenance
     proof: Proof | None = None  # the latest, until the alert has been compared with it

@@ -12,6 +12,8 @@ import { capital, count, moment, percent, sentence } from "../words.js";
 const DIRECTIONS = { down: "Down, towards the servers", up: "Up, away from the servers", across: "East-west", any: "Not narrowed down" };
 const MOST_LADDERS = 2;
 
+const isRough = ({ low, high }) => high > 6 * low; // as ROUGH_RATE in status/wording.py
+
 function summary({ line, loss, kind, chip, peer, direction, ...alert }) {
   if (alert.either?.seen) return facts({ "Filed under": link("switch", line.switch) }); // it claims no loss there
   return facts({
@@ -27,7 +29,7 @@ function summary({ line, loss, kind, chip, peer, direction, ...alert }) {
     Class: alert.traffic_class,
     Packets: alert.large_packets && "Mainly large",
     Congestion: alert.congestion && capital(alert.congestion),
-    Loss: loss && `${percent(loss.estimate)} (${loss.lost} of ${count(loss.of, ["blackhole", "down"].includes(kind) ? "flow" : "probe")})`,
+    Loss: loss && `${isRough(loss) ? "Too few for a rate" : percent(loss.estimate)} (${loss.lost} of ${count(loss.of, ["blackhole", "down"].includes(kind) ? "flow" : "probe")})`,
     "95% interval": loss && `${percent(loss.low)} to ${percent(loss.high)}`,
   });
 }
