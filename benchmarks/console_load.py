@@ -81,7 +81,7 @@ def crowd(url: str, alerted: list[str], line: Connection) -> None:
 
 
 def first_view_s(browser: Browser, url: str) -> float:
-    """With an empty cache, from the start of navigation until the alerts and the grid are painted."""
+    """The time from the start of navigation, with an empty cache, until the alerts and the grid are painted."""
     with browser.new_context(viewport=SCREEN) as context:
         page = context.new_page()
         page.goto(url, wait_until="commit")

@@ -27,7 +27,8 @@ class Thresholds:
 
 
 def most_probes(losses: int, odds_at: Callable[[float], float], odds: float) -> float:
-    """Among which so many losses still have those odds. `odds_at` takes their rate, and rises with it."""
+    """The most probes among which so many losses still have those odds. `odds_at` takes their rate, and rises with
+    it."""
     if odds_at(1.0) <= odds:
         return 0.0
     return losses / math.exp(brentq(lambda x: odds_at(math.exp(x)) - max(odds, 1e-9), -30, 0))
@@ -50,7 +51,7 @@ def probes_allowed(losses: int, nodes: int, thresholds: Thresholds, is_page: boo
 
 
 def chance_in_a_trial(rates: np.ndarray, nodes: int, thresholds: Thresholds, is_page: bool) -> np.ndarray:
-    """For a switch that loses each of those rates: that one given fault ever passes, if the trial never ends."""
+    """The chance that one given fault ever passes, if the trial never ends, at a switch with each of those rates."""
     passed, probes, counts = np.zeros(len(rates)), 0.0, np.arange(MOST_LOSSES)
     waiting = np.outer(np.ones(len(rates)), counts == 0)  # the chance of each count of losses, not having passed
     for losses in range(tuning.LEAST_EVENTS, MOST_LOSSES):

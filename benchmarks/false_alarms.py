@@ -64,7 +64,7 @@ class Alone:
 
 
 def simulate(scenario: Scenario, seconds: float, thresholds: Thresholds, quiet_faults: int = 0) -> Part:
-    """Of the scenario, only its fabric, noise and lasting congestion are used."""
+    """Runs the localizer on the scenario's fabric, noise and lasting congestion alone."""
     site = Site.of(build_fabric(topology_of(scenario)), Promise(), scenario.system_probing, b"false alarms")
     world = draw_world(site, scenario, random := np.random.default_rng(scenario.seed))
     if quiet_faults:

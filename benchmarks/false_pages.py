@@ -93,7 +93,7 @@ def setting_of(seed: int) -> str:
 
 
 def as_told(scenario: Scenario) -> TopologyFile:
-    """Without the switch of its last event."""
+    """The topology without the switch of the scenario's last event."""
     told, unlisted = topology_of(scenario), scenario.events[-1].model_dump()["switch"]
     told.switches = [switch for switch in told.switches if switch.name != unlisted]
     for switch in told.switches:

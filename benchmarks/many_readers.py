@@ -72,7 +72,7 @@ def follow(client: Client, stop: threading.Event) -> tuple[list[tuple[AlertEvent
 
 
 def paging_s(pager, events: list[AlertEvent]) -> list[float]:
-    """From each switch's first alert until Alertmanager has passed it on; infinite if it never did."""
+    """The time from each switch's first alert until Alertmanager has passed it on; infinite if it never did."""
     paged_at, offset_s = dict[str, float](), time.time() - time.monotonic()
     for request in pager.requests:
         paged_at.setdefault(json.loads(request.body)["groupLabels"].get("switch"), request.seen_at + offset_s)

@@ -85,7 +85,7 @@ def fill(ledger: Ledger, switches: list[str], events: int, after: int) -> None:
 
 
 def start_s(nodes: Supervisor, client: Client) -> float:
-    """Until it lists the open alerts."""
+    """The time from an api node's start until it lists the open alerts."""
     nodes.kill()
     began = time.monotonic()
     nodes.start("api-0")

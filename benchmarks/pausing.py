@@ -34,7 +34,7 @@ def cases(cluster: Cluster) -> dict[str, tuple[list[Step], list[Step]]]:
     changed = edited(told, (Edit("host-0-0-0"),)).model_dump_json().encode()
 
     def cut() -> None:
-        """From the other nodes, but not from the fabric."""
+        """Cuts the prober off from the other nodes, but not from the fabric."""
         cluster.cut(PROBER)
         cluster.lab.reconnect(PROBER)
 
@@ -58,7 +58,7 @@ def carry_out(steps: list[Step]) -> None:
 
 
 def last_probe_s(cluster: Cluster, before: list[Step], after: list[Step]) -> float:
-    """From the confirmation, and late by up to one look at the lab's count."""
+    """The time from the confirmation to the last probe, late by up to one look at the lab's count."""
     cluster.wait_until_ready()
     time.sleep(2)
     carry_out(before)

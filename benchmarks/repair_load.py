@@ -91,7 +91,7 @@ def keep_doing(do: Callable[[], object], pause_s: float, stack: ExitStack) -> No
 
 
 def page_times_s(desk, pager, switches: list[str]) -> list[float]:
-    """From just before an alert's commit until the pager has it."""
+    """The times from just before an alert's commit until the pager has it."""
     seconds = []
     for switch in switches:
         time.sleep(random.random() / 2)

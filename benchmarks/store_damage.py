@@ -100,7 +100,7 @@ class Trials:
         return self.start_and_judge(), flips
 
     def restore(self) -> str:
-        """Only the fences must be gone, so that the probers take new epochs."""
+        """Restores the backup. Only the fences must be gone, so that the probers take new epochs."""
         shutil.rmtree(self.config.state_dir)
         backup.restore(self.config, STORES[0], self.folder / "backup")
         self.confirmed = {key: held for key, held in self.confirmed.items() if not key.startswith(keys.FENCE)}

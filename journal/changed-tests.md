@@ -231,7 +231,7 @@ The reader's own changes have had no second reader: that to the `Receiver`, and 
 | `test_after_a_loss::…founded_anew…[all]` | it expects `ledger.recovered`, which lists the same open alerts. No node can know of a loss there, so `ledger.went_back` would be false at a first installation |
 | the notifiers' `Receiver` | it accepts and sets aside the first message to a new webhook, so the tests begin after it. `test_webhooks.py` has one for that message, with receivers that fail on it |
 | `test_stored_samples::test_a_webhook_gets_just_the_events…` | the same events, and then `ledger.recovered`: the sample is served by an etcd that is new to the api node |
-| `test_own_etcd::test_its_old_revisions_do_not_stop_probing_for_good` | its key is now under `hopsight/`. With another's key it demanded [U11](bugs/U11.md) |
+| `test_own_etcd::test_an_own_etcds_old_revisions_do_not_stop_probing_for_good` | its key is now under `hopsight/`. With another's key it demanded [U11](bugs/U11.md) |
 | `test_api`, `test_holes`, `test_moved_alerts`, `test_old_alerts`, `test_old_topologies` | they made cursors and lineages for generation 0, which an etcd of the operator's own now leaves at once. They use its present one, at the same positions |
 | restores without an archive, in eight files | they pass `--after-probe 0` |
 | `test_mixed_releases.py`; four tests of `test_distinct_pages.py`; "after a rollback" in `test_confirmed_topology.py` | gone with the code for nodes of 0.2.0. In `test_a_restarted_peer_is_given_the_first_labels…` one of the three pages is no longer posted as 0.2.0 did |
@@ -244,7 +244,7 @@ Not yet read by a second person. See [open-faults.md](open-faults.md).
 | --- | --- |
 | `test_two_faults::test_a_dead_links_alert_does_not_read_milder_for_a_second_fault` | it demanded that the whole switch's part gives the dead link's rate, which `test_the_whole_switchs_part_has_its_own_rate_beside_a_bad_uplink` forbids. Both passed only by their seeds. It now demands that rate of one of the parts |
 | `test_beside_a_shut_link::test_a_fault_of_the_other_uplink_is_listed_with_its_true_rate`, LIFE2's expected failure | it read only the parts that name a ToR's last uplink, and so needed one. That link is no longer named, since its ToR would lose the same packets. It now demands that all four faults are told, and bounds the rate of every part but the shut link's |
-| `test_alert_life::test_nor_for_large_packets_on_links_that_are_named_from_their_tors` | it relied on its seed for which end proves each link first, though either may. It now holds the leaves back for 4 s of the fault, as the test of a black hole there does with a ToR. Its events and verdict are the same |
+| `test_alert_life::test_small_replies_give_no_all_clear_for_large_packets_on_links_that_are_named_from_their_tors` | it relied on its seed for which end proves each link first, though either may. It now holds the leaves back for 4 s of the fault, as the test of a black hole there does with a ToR. Its events and verdict are the same |
 | `test_alert_life::test_a_warning_does_not_become_a_page_while_its_switch_is_in_maintenance` | it needed a congestion warning within 4 s, which nothing promises. That takes two proofs of at least 1.5 s each, and the second now comes at 4.0 s, as the maintenance begins. It passed at `ebbdb235`. One case now tells the warning at its first proof, and has the same events, seed and verdict. A second runs the product as it is, and demands the same of the page |
 | hand-made trials in `tests/localizer` | they hold a list of faults, and read `trial.spell.seconds` for `trial.clean_s`. The assertions are the same |
 
@@ -287,7 +287,7 @@ Not yet read by a second person. [The journal](one-set-of-rules.md) has the reas
 
 | what | change |
 | --- | --- |
-| `test_listing::test_they_are_of_different_moments`, `test_rate::test_so_does_the_estimate` and the test of late losses after it, `test_all_clear::test_one_stray_...` | each set a flag for a large fleet, which is gone. They assert the same without it |
+| `test_listing::test_listed_probes_are_of_different_moments`, `test_rate::test_the_estimate_allows_for_the_last_probes_of_runs` and the test of late losses after it, `test_all_clear::test_one_stray_...` | each set a flag for a large fleet, which is gone. They assert the same without it |
 | `test_like_for_like` | it passes a crowding of 0 and 1 where it passed a flag |
 | `test_other_wirings::test_a_small_fabric_gets_a_large_fleets_budget_only_for_that_run` | it reads the crowding where it read the threshold |
 | `test_shadows_everywhere::test_a_large_fleet_shadows_only_its_likeliest_suspects` | it is new. Its first form demanded shadows for suspects that had lost nothing, which a crowded fleet no longer sends |

@@ -10,7 +10,7 @@ A server's page now has no verdict of its own: it takes that of `between`.
 | --- | --- | --- |
 | A server's page said that no fault was found in a slow rack, or beside ports and links that are not probed | both call `between.at_present`. The page also lists queues, maintenance and the notices further up | the last three of `test_host.py` |
 | An alert's page said "0 servers" where `impact` had only a range | it gives both numbers | `test_what_is_claimed.py` |
-| With a topology that `ebbdb235` stored, a server with a probed NIC and an unprobed bond was `clear` | `unknown` until the topology is applied again, as for lost links | `test_unprobed::test_nor_for_a_server_that_may_have_a_port_which_is_not_probed` |
+| With a topology that `ebbdb235` stored, a server with a probed NIC and an unprobed bond was `clear` | `unknown` until the topology is applied again, as for lost links | `test_unprobed::test_an_earlier_releases_topology_vouches_for_no_server_that_may_have_a_port_which_is_not_probed` |
 | An api node that missed a whole clean spell never withdrew the pass that came in it. That matters if the other node is down. Found by reading | the passes are read again after every 20 looks that show loss | `test_relapses::test_a_node_that_was_paused_...` |
 | [LABEL1](bugs/LABEL1.md) said that an import which is cut short has removed no label. A host that it moves can have neither | it says that it is unfinished. It is still not one commit | `test_repair_desk::test_an_import_that_is_cut_short_...` |
 | Ending 5,000 links' maintenance was refused as too large, since each end now has a record | records beyond 1,000 follow in further requests | `test_ending_at_a_node.py`, unchanged |

@@ -51,7 +51,7 @@ Not run again: F1's aged ledger, the two scenario files on real processes, and t
 | `test_off_across_a_restart`, `test_full_queues`, `test_cut_off_pod` | weaker | tightened |
 | `test_held_for_maintenance` | its run was cut short | tightened |
 | `test_leaving`, `test_reload` | weaker | tightened |
-| `test_such_a_receiver_is_not_said_to_be_failing_afterwards` | stricter | |
+| `test_a_receiver_that_knows_only_alerts_is_not_said_to_be_failing_after_an_outage` | stricter | |
 | `test_total_loss`, split for [N970](bugs/N970.md) | as strict | |
 
 The outside judge has no notion of `either`. It rejects such a page in the world where nothing is broken, and a group's page that is filed under its sound member.

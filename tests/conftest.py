@@ -23,7 +23,8 @@ from hopsight_lab.scenario.schema import Scenario, Shape
 
 @pytest.fixture(scope="session")
 def still_running() -> Callable[[list[psutil.Process], float], list[psutil.Process]]:
-    """Those that have not ended after so many seconds. `psutil.wait_procs` raises if one is being reaped just then."""
+    """The processes that have not ended after so many seconds. `psutil.wait_procs` raises if one is being reaped just
+    then."""
 
     def runs(process: psutil.Process) -> bool:
         try:

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/ledger/test_confirmed_topology.py::test_nor_does_a_file_that_was_changed_before_such_a_repeat`
+- **Test:** `tests/ledger/test_confirmed_topology.py::test_a_file_that_was_changed_before_a_repeated_apply_does_not_undo_it`
 - **Found by:** an independent test of the operator's tools, on real processes
 
 **How it showed.** A bad file reached the machines. Before the nodes took it up, the good topology was applied again, and confirmed. The nodes then applied the file.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/api/test_old_topologies.py::test_nor_does_one_that_the_disk_can_neither_read_nor_replace_keep_later_ones_out`
+- **Test:** `tests/api/test_old_topologies.py::test_a_topology_that_the_disk_can_neither_read_nor_replace_keeps_no_later_one_out`
 - **Found by:** an independent test of the operator's tools, on real processes
 
 **How it showed.** One file's inode was damaged. After a restore, the outcomes of later topologies had lost their hosts and hops.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/cli/test_switches.py::test_nor_does_any_when_the_disk_fills`
+- **Test:** `tests/cli/test_switches.py::test_no_file_is_left_when_the_disk_fills`
 - **Found by:** an independent test of the operator's tools, on real processes
 
 **Cause.** Each file was written in its place.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/web/test_agreement.py::test_its_alerts_stay_while_a_restarted_node_has_yet_to_read_the_ledger`
+- **Test:** `tests/api/web/test_agreement.py::test_the_consoles_alerts_stay_while_a_restarted_node_has_yet_to_read_the_ledger`
 
 **How it showed.** An independent test of a whole cluster's restart found it, in a browser. Under "the alerts are as last known", the page listed none, and "0 faulty".
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_bonded_pairs.py::test_a_tor_that_is_off_is_not_paged_when_its_partner_dies`, `tests/lab/sim/test_bonded_pairs.py::test_a_drained_link_is_not_paged_when_the_same_leafs_link_to_the_partner_dies`, `tests/lab/sim/test_bonded_pairs.py::test_when_both_die_no_listed_probe_is_said_to_have_gone_to_the_wrong_one`
+- **Test:** `tests/lab/sim/test_bonded_pairs.py::test_a_tor_that_is_off_is_not_paged_when_its_partner_dies`, `tests/lab/sim/test_bonded_pairs.py::test_a_drained_link_is_not_paged_when_the_same_leafs_link_to_the_partner_dies`, `tests/lab/sim/test_bonded_pairs.py::test_when_both_tors_die_no_listed_probe_is_said_to_have_gone_to_the_wrong_one`
 
 **How it showed.** In an independent test on real processes, one ToR was switched off and its partner died 12 s later. Both were paged. In the simulator a drained link was paged likewise,
 and with both ToRs dead each page listed probes that the other had taken.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_unlisted_switch.py::test_nor_are_they_while_the_mirrors_miss_many_copies`, `test_nor_are_they_beside_a_listed_leaf_with_no_mirror`
+- **Test:** `tests/lab/sim/test_unlisted_switch.py::test_an_unlisted_switchs_neighbours_are_not_named_while_the_mirrors_miss_many_copies`, `test_an_unlisted_switchs_neighbours_are_not_named_beside_a_listed_leaf_with_no_mirror`
 - **Found by:** an independent test of the localizer, on real processes
 
 **How it showed.** A leaf that lost 2% was taken out of the topology, and went on forwarding. Its ToRs were paged in 7 of 8 runs on busy cores, and in none of 2 on idle ones. The simulator showed it with 30% of the copies lost, and with an analyzer paused for 0.4 s every 3 s.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/repair/test_verdicts.py::test_nor_does_a_tor_a_link_or_a_port_while_such_a_fault_spares_the_verifications_probes`
+- **Test:** `tests/repair/test_verdicts.py::test_no_tor_link_or_port_passes_while_a_fault_in_maintenance_spares_the_verifications_probes`
 
 **How it showed.** An independent record of clients' requests, on real processes. The ToR was listed as a suspect that waits for maintenance, and 0 of 32,000 probes were lost.
 

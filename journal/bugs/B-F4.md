@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/notify/test_awkward_receivers.py::test_however_it_fails_on_news_of_the_ledger_it_gets_every_alert`
+- **Test:** `tests/notify/test_awkward_receivers.py::test_however_a_receiver_fails_on_news_of_the_ledger_it_gets_every_alert`
 - **Found by:** a tester, on real processes
 
 **How it showed.** A receiver that knew only `alert.*` raised an exception on `ledger.recovered`, which closed the connection. It missed 237 of 246 events.

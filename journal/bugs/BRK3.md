@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/repair/test_between.py::test_so_it_does_if_another_node_was_paused_throughout`, `tests/repair/test_between.py::test_nor_does_a_node_that_wakes_file_over_a_mitigation_that_the_other_has_yet_to_save`
+- **Test:** `tests/repair/test_between.py::test_a_mitigated_time_stays_so_if_another_node_was_paused_throughout`, `tests/repair/test_between.py::test_a_node_that_wakes_does_not_file_over_a_mitigation_that_the_other_has_yet_to_save`
 - **Found by:** an independent attempt to break the fix of [ASK6](ASK6.md), on real processes
 
 **Cause.** It went by what it had last seen itself.

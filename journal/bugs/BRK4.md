@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/repair/test_clocks.py::test_it_does_not_go_on_from_an_api_node_whose_clock_is_ahead`
+- **Test:** `tests/repair/test_clocks.py::test_a_node_does_not_go_on_from_one_whose_clock_is_ahead`
 - **Found by:** an independent attempt to break the fix of [CLI7](CLI7.md), on real processes
 
 **Cause.** With that fix, a node that started took the alert's start from the timeline, though that lay in its future.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/repair/test_drains.py::test_nor_is_one_that_would_be_two_racks_last_shared_leaf`
+- **Test:** `tests/repair/test_drains.py::test_a_link_that_would_be_two_racks_last_shared_leaf_is_not_reserved_while_it_is_down`
 - **Found by:** an independent attempt to break the fix of [ASK8](ASK8.md), on real processes
 
 **Cause.** Only the share of paths and ports was held against the other maintenance.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/notify/test_clustered_peers.py::test_a_page_does_not_come_again_after_its_all_clear`, `tests/notify/test_clustered_peers.py::test_nor_if_every_api_node_stops_before_the_first_peer_has_its_end`
+- **Test:** `tests/notify/test_clustered_peers.py::test_a_page_does_not_come_again_after_its_all_clear`, `tests/notify/test_clustered_peers.py::test_a_page_does_not_come_again_if_every_api_node_stops_before_the_first_peer_has_its_end`
 - **Found by:** an independent attempt to break the fix of [PAGE1](PAGE1.md)
 
 **How it showed.** The pager got firing, resolved, firing and resolved. A later test of the clients saw that for 27 of 34 pages.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/topology/test_netbox_answers.py::test_so_is_one_that_is_disabled_at_both_ends`, `::test_a_prober_never_gets_a_vip`
+- **Test:** `tests/topology/test_netbox_answers.py::test_an_uplink_that_is_disabled_at_both_ends_is_told_of`, `::test_a_prober_never_gets_a_vip`
 
 **How it showed.** An independent attempt to break [OPS6](OPS6.md)'s fix disabled a cable at the switch's end, and gave a prober a VIP as its primary address. Nothing was said.
 

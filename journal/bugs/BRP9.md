@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/notify/test_refused_switch.py::test_but_no_node_repeats_or_overtakes_an_event_whose_answer_is_only_slow`
+- **Test:** `tests/notify/test_refused_switch.py::test_no_node_repeats_or_overtakes_an_event_whose_answer_is_only_slow`
 - **Found by:** an independent attempt to break a fix
 
 **How it showed.** A receiver that took 3 s for a firing got it again, and the acknowledgement, before it had answered.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_held_for_maintenance.py::test_nor_is_one_without_ip_in_ip_whose_other_uplink_is_shut`
+- **Test:** `tests/lab/sim/test_held_for_maintenance.py::test_a_tor_without_ip_in_ip_whose_other_uplink_is_shut_is_not_paged_for_a_leaf_in_maintenance`
 
 **How it showed.** An independent attempt to break [COR2](COR2.md)'s fix shut one uplink of such a ToR, and gave the other's leaf 2% loss in its maintenance. The ToR was paged in 2 runs of 2.
 

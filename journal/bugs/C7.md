@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** security
-- **Test:** `tests/api/test_strangers.py::test_without_tokens_it_tells_nothing_to_a_page_whose_name_was_pointed_at_loopback`, `tests/api/test_strangers.py::test_without_tokens_such_a_page_cannot_silence_a_switch`
+- **Test:** `tests/api/test_strangers.py::test_without_tokens_the_api_tells_nothing_to_a_page_whose_name_was_pointed_at_loopback`, `tests/api/test_strangers.py::test_without_tokens_a_page_whose_name_was_pointed_at_loopback_cannot_silence_a_switch`
 
 **How it showed.** By default the API is on loopback and has no tokens, so a page could reach it by DNS rebinding. Shown with
 forged `Host` and `Origin` headers; real rebinding was not tried.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/repair/test_parts.py::test_nor_of_one_whose_loss_awaits_its_place`, `tests/repair/test_parts.py::test_a_tor_that_is_not_healthy_must_have_an_uplink_to_spare`
+- **Test:** `tests/repair/test_parts.py::test_no_uplink_of_a_tor_whose_loss_awaits_its_place_makes_up_for_another`, `tests/repair/test_parts.py::test_a_tor_that_is_not_healthy_must_have_an_uplink_to_spare`
 
 **How it showed.** An independent test of drains found it on real processes. One uplink dropped 2% without an alert ([N228](N228.md)), and the drain of the other was reserved.
 

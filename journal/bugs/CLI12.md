@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/repair/test_warnings.py::test_loss_at_the_ports_of_a_tor_without_a_mirror_is_seen_to_end`, `tests/repair/test_warnings.py::test_so_is_that_of_a_probers_own_tor_once_it_is_healthy`
+- **Test:** `tests/repair/test_warnings.py::test_loss_at_the_ports_of_a_tor_without_a_mirror_is_seen_to_end`, `tests/repair/test_warnings.py::test_loss_at_the_ports_of_a_probers_own_tor_is_seen_to_end_once_that_is_healthy`
 
 **How it showed.** In an independent test on real processes, the warning was still open 45 s after its notice had ended.
 

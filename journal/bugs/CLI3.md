@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/repair/test_wirings.py::test_the_servers_behind_a_part_are_the_same_with_a_prober_in_a_rack`, `tests/repair/test_wirings.py::test_so_do_servers_on_every_border`, `tests/repair/test_wirings.py::test_a_prober_in_an_empty_rack_puts_no_other_pod_behind_its_leaves`
+- **Test:** `tests/repair/test_wirings.py::test_the_servers_behind_a_part_are_the_same_with_a_prober_in_a_rack`, `tests/repair/test_wirings.py::test_servers_on_every_border_leave_every_rack_behind_the_borders`, `tests/repair/test_wirings.py::test_a_prober_in_an_empty_rack_puts_no_other_pod_behind_its_leaves`
 
 **How it showed.** An independent record of clients' requests found it, on real processes. For loss at the prober's own leaf, `impact` listed the 12 servers of the other racks and none of its own four. The alert said 16, and those four could not be given a label.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/ledger/test_countdown.py::test_nor_does_one_that_comes_back_with_its_clock_ahead`
+- **Test:** `tests/ledger/test_countdown.py::test_a_node_that_comes_back_with_its_clock_ahead_does_not_end_maintenance_early`
 - **Found by:** an independent test of the clients, on real processes
 
 **How it showed.** A node restarted 20 minutes ahead. A maintenance of 15 minutes was gone after 10 s.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/ledger/test_controls.py::test_so_are_a_lift_and_a_resume_that_many_changes_have_followed`
+- **Test:** `tests/ledger/test_controls.py::test_a_lift_and_a_resume_that_many_changes_have_followed_are_made_again_after_a_restore`
 - **Found by:** a reading of the fix of [DAT5](DAT5.md)
 
 **Cause.** A node remembered the standing rules and the last 50 changes. An older `lift` or `resume` is neither, so the backup's pause or exclusion stood.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_on_some_seeds.py::test_that_chip_is_not_told_as_one_of_its_links`, `tests/localizer/test_links_beside.py`
+- **Test:** `tests/lab/sim/test_on_some_seeds.py::test_a_chip_that_carries_a_leafs_only_uplink_is_not_told_as_one_of_its_links`, `tests/localizer/test_links_beside.py`
 - **Found by:** a sweep of simulated campaigns
 
 **How it showed.** A bad chip was told as two links in `loud:61000001`, `:61000015` and `production:61000035`. In `bundles:62000016` a sound link was listed beside a bad bundle.

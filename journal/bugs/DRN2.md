@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/repair/test_parts.py::test_no_drain_is_safe_that_dead_members_in_several_bundles_would_make_unsafe`, `tests/repair/test_members.py::test_nor_by_a_scrape_from_before_the_question`, `tests/notify/test_scraped_members.py`
+- **Test:** `tests/repair/test_parts.py::test_no_drain_is_safe_that_dead_members_in_several_bundles_would_make_unsafe`, `tests/repair/test_members.py::test_a_bundle_may_not_be_drained_by_a_scrape_from_before_the_question`, `tests/notify/test_scraped_members.py`
 
 **How it showed.** By reading. No probe shows which member it took, and a bundle's hash goes round one that is down.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_untested_parts.py::test_so_it_does_when_that_probers_nic_stops_receiving`
+- **Test:** `tests/lab/sim/test_untested_parts.py::test_the_alert_for_a_link_to_a_prober_stays_open_when_that_probers_nic_stops_receiving`
 
 **How it showed.** On real processes, in three runs of seven, the alert ended and the border read healthy while the link still lost.
 

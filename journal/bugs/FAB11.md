@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_full_size_packets.py::test_it_is_paged_in_time[all on one link]`
+- **Test:** `tests/lab/sim/test_full_size_packets.py::test_loss_of_only_full_size_packets_is_paged_in_time[all on one link]`
 
 **How it showed.** In an independent test on real processes, a spine's port with an MTU of 1,496 dropped all larger packets from one border, with their copies. The border was paged as a whole.
 

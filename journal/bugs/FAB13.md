@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_full_size_packets.py::test_it_is_paged_in_time`
+- **Test:** `tests/lab/sim/test_full_size_packets.py::test_loss_of_only_full_size_packets_is_paged_in_time`
 
 **How it showed.** On real processes the rate was 9 to 38 times too low.
 

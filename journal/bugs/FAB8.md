@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_full_size_packets.py::test_so_is_such_loss_just_above_a_tor`
+- **Test:** `tests/lab/sim/test_full_size_packets.py::test_loss_of_only_full_size_packets_just_above_a_tor_is_paged_in_time`
 
 **How it showed.** On real processes, a link with an MTU of 1,496 was paged only after 21 to 23 s.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/cli/test_switches.py::test_an_alias_that_is_another_ports_name_is_not_guessed`, `::test_every_map_that_a_port_uses_is_checked`, `::test_nor_a_rule_above_the_highest_priority`, `::test_eos_sends_no_copies_to_the_management_network_either`
+- **Test:** `tests/cli/test_switches.py::test_an_alias_that_is_another_ports_name_is_not_guessed`, `::test_every_map_that_a_port_uses_is_checked`, `::test_the_operators_table_gets_no_rule_above_the_highest_priority`, `::test_eos_sends_no_copies_to_the_management_network_either`
 
 An independent test of `mirror-config` found all four.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/security/test_keys_again.py::test_it_replaces_neither_the_authoritys_key_nor_the_machines_secret`
+- **Test:** `tests/security/test_keys_again.py::test_keys_make_replaces_neither_the_authoritys_key_nor_the_machines_secret`
 
 **How it showed.** It replaced `authority.key` if `authority.pem` had been moved away, and the machines' secrets if `secret` had.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/topology/test_missed_change.py::test_it_does_no_more_harm_than_if_it_had_stayed_down`
+- **Test:** `tests/topology/test_missed_change.py::test_a_machine_with_a_stale_topology_does_no_more_harm_than_if_it_had_stayed_down`
 
 **How it showed.** In 3 of 3 real runs. 2 of 6 switches were unobserved, a 1% fault was not alerted in the 8 s watched, and 14% of
 readings were stale.

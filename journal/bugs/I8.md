@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** security
-- **Test:** `tests/cli/test_switches.py::test_an_interfaces_name_adds_no_command_and_takes_away_no_filter`, `tests/cli/test_switches.py::test_nor_does_an_address`
+- **Test:** `tests/cli/test_switches.py::test_an_interfaces_name_adds_no_command_and_takes_away_no_filter`, `tests/cli/test_switches.py::test_an_address_adds_no_command_and_takes_away_no_filter`
 
 **How it showed.** An interface's name with a newline and a switch command in it passed `check`, and `--os eos` printed it as
 lines. `import-netbox` copies such names as they are. A port with an empty name was silently left unmirrored.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_policed_neighbours.py::test_their_leaf_is_not_named`, `tests/localizer/test_policed_neighbours.py::test_its_own_outages_are_since_they_take_routed_probes_too`
+- **Test:** `tests/localizer/test_policed_neighbours.py::test_the_leaf_above_policed_tors_is_not_named`, `tests/localizer/test_policed_neighbours.py::test_a_leafs_own_outages_are_proved_since_they_take_routed_probes_too`
 
 **How it showed.** In 5 of the 6 audits before the fix, and none of the 3 after it.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/ledger/store/test_spreading_damage.py::test_a_damaged_store_is_not_copied_if_the_sound_leader_dies_during_a_join`, `::test_nor_if_the_joining_guard_fails_before_it_has_seen_that`
+- **Test:** `tests/ledger/store/test_spreading_damage.py::test_a_damaged_store_is_not_copied_if_the_sound_leader_dies_during_a_join`, `::test_a_damaged_store_is_not_copied_if_the_joining_guard_fails_before_it_has_seen_the_leader_die`
 
 **How it showed.** One store had a flipped bit in an alert. A second returned, found the third sound, and began to copy from it. That one was
 killed. The damaged store was elected with the newcomer's vote and copied to it, and the sound store, once back, copied from those two.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** other
-- **Test:** `tests/lab/sim/test_hidden_faults.py::test_the_fault_is_found[two ToRs on the one sound leaf]`, `tests/lab/sim/test_side_by_side.py::test_a_tors_loss_is_put_on_all_of_it_in_time_though_one_of_its_leaves_loses_as_much`, `tests/lab/sim/test_claims.py::test_it_is_told_once_and_truly[and no wait for the other link, nor for what lost copies leave at the far end]`; expected to fail: `tests/lab/sim/test_on_some_seeds.py::test_a_tor_is_told_from_its_link_in_5_s_though_its_other_leaf_loses_as_much`
+- **Test:** `tests/lab/sim/test_hidden_faults.py::test_the_fault_is_found[two ToRs on the one sound leaf]`, `tests/lab/sim/test_side_by_side.py::test_a_tors_loss_is_put_on_all_of_it_in_time_though_one_of_its_leaves_loses_as_much`, `tests/lab/sim/test_claims.py::test_a_fault_is_told_once_and_truly[and no wait for the other link, nor for what lost copies leave at the far end]`; expected to fail: `tests/lab/sim/test_on_some_seeds.py::test_a_tor_is_told_from_its_link_in_5_s_though_its_other_leaf_loses_as_much`
 - **Known issue:** While a leaf loses a little, the alert for as little loss on a ToR below it may not tell the ToR from its other link for its first six seconds or so.
 
 **How it showed.** In both tests a ToR has two leaves, and one leaf's fault explains what is lost on that side. In the first, neither of two ToRs that drop replies was

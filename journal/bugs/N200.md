@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_sound_switches.py::test_egress_copies_tell_racks_that_are_off_in_a_fabric_of_two_levels`, `tests/lab/sim/test_sound_switches.py::test_without_them_the_page_says_that_the_tor_is_dead_or_off`
+- **Test:** `tests/lab/sim/test_sound_switches.py::test_egress_copies_tell_racks_that_are_off_in_a_fabric_of_two_levels`, `tests/lab/sim/test_sound_switches.py::test_without_egress_copies_the_page_says_that_the_tor_is_dead_or_off`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `beside-loud:4100000` a ToR is switched off, and is paged 1.1 s later. That was the stated cost of [I1](I1.md). With `egress: all` on the top switches it was worse:

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_working_day.py::test_so_is_one_that_no_loopback_can_show[a ToR drops all that leaves it, every other second]`
+- **Test:** `tests/lab/sim/test_working_day.py::test_a_fault_that_no_loopback_can_show_is_alerted_in_time[a ToR drops all that leaves it, every other second]`
 - **Found by:** grouping the misses of [N5](N5.md)
 
 **How it showed.** In `production:3700000` a ToR dropped everything on its way out for one second in two. It was never alerted; alone on a small

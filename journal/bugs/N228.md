@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_working_day.py::test_so_is_one_that_no_loopback_can_show[a ToR without IP-in-IP loses sprayed replies]`
+- **Test:** `tests/lab/sim/test_working_day.py::test_a_fault_that_no_loopback_can_show_is_alerted_in_time[a ToR without IP-in-IP loses sprayed replies]`
 - **Found by:** grouping the misses of [N5](N5.md)
 - **Known issue:** Where packets are sprayed, quiet loss of replies at a ToR without IP-in-IP cannot be told from one uplink's, and is not alerted; the ToR reads `partial`.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_nor_do_those_that_the_lower_switch_eats_as_they_leave_it`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_loopbacks_that_the_lower_switch_eats_as_they_leave_it_show_no_direction`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:3700006` a ToR eats what leaves for one leaf, and in `production:3700003` a spine's chip eats what crosses it. Both alerts

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/localizer/test_fit.py::test_so_it_does_for_one_doubtful_loss_that_is_little_above_background`
+- **Test:** `tests/localizer/test_fit.py::test_the_fit_finds_the_likeliest_rate_for_one_doubtful_loss_that_is_little_above_background`
 - **Found by:** a property test, in one run of about five
 
 **How it showed.** `test_the_fit_finds_the_likeliest_rate_and_its_odds` drew one doubtful loss in 6,570 probes, and found odds of 0.609 for 0.599.

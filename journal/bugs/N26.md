@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_total_loss.py::test_so_it_is_where_the_leaf_has_several_uplinks_left`; what is left: `tests/lab/sim/test_total_loss.py::test_a_leafs_loss_beside_a_dead_spine_is_named_on_other_seeds_too`
+- **Test:** `tests/lab/sim/test_total_loss.py::test_a_leafs_loss_beside_a_dead_spine_is_named_where_it_has_several_uplinks_left`; what is left: `tests/lab/sim/test_total_loss.py::test_a_leafs_loss_beside_a_dead_spine_is_named_on_other_seeds_too`
 - **Known issue:** While one of a leaf's two spines is dead, quiet loss on its way up cannot be told from its last link's. The page names both, but it may be late or not come; the leaf then reads `partial`.
 
 **How it showed.** 0.3% on the way up from a leaf, one of whose two spines was dead, was not alerted. Its margin stayed below 0.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_a_rate_that_was_far_too_high_is_put_right_in_ten_seconds`, `tests/localizer/alerts/test_rise_to_critical.py::test_nor_is_the_background_that_follows_it`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_a_rate_that_was_far_too_high_is_put_right_in_ten_seconds`, `tests/localizer/alerts/test_rise_to_critical.py::test_the_background_that_follows_a_fault_is_not_told_as_a_lower_rate`
 - **Found by:** a run of `larkfield` for [X13](X13.md)
 
 **How it showed.** `alerts_precise` failed for one of 184 alerts, for 0.1% on tor-140-30, at 12,000 switches on a full machine. The record was not kept, so it is not certain that

@@ -15,6 +15,6 @@ The one that only agrees with the damage goes first, so that what shows it is st
 
 **Cost.** A store that differs is replaced only once the others' contents have been read, and not while their guards do not answer.
 
-**If the sound store stops first,** in the 10 s before that comparison, it comes back to two that agree. It used to copy them (`::test_if_the_sound_one_restarts_before_they_are_compared_it_keeps_its_copy`, seen to fail).
+**If the sound store stops first,** in the 10 s before that comparison, it comes back to two that agree. It used to copy them (`::test_the_sound_store_keeps_its_copy_if_it_restarts_before_they_are_compared`, seen to fail).
 A guard now reports a snapshot that has not been compared with all, and the returning store then looks at the checksums anyway. If they fail it keeps its copy, stays out and says why. Only a person can then choose
 between the damaged entry and the writes since, since no store has both.

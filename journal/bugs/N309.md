@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/archive/test_hung_archive.py::test_it_holds_one_reader_for_a_few_seconds_and_no_other`
+- **Test:** `tests/ledger/archive/test_hung_archive.py::test_a_hung_archive_holds_one_reader_for_a_few_seconds_and_no_other`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** With the S3 server paused, four `hopsight trace` of an archived probe left `/metrics`, `/probes` and older pages of alerts

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/analyzer/test_solitude.py::test_it_stands_aside_only_when_it_is_of_no_use`
+- **Test:** `tests/analyzer/test_solitude.py::test_an_analyzer_stands_aside_only_when_it_is_of_no_use`
 - **Found by:** a tester of the core
 
 **How it showed.** On real processes, with its control network cut or a wrong secret: 9 of 26 switches were unobserved, and 3 of 5 faults of 0.1% were

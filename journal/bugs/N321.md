@@ -16,4 +16,4 @@ looks shut is followed by routed probes, and loopbacks no longer count as clean 
 
 **Cost.** The analyzers' evidence has one more tally, so analyzers and localizers must be upgraded together. Such a link takes more marked probes to follow, at most 24,000 a second.
 
-**Tried.** The first half alone. The alert then resolved while the link still lost 5%, on loopbacks whose losses are never weighed: `test_but_not_while_that_link_still_loses` shows that.
+**Tried.** The first half alone. The alert then resolved while the link still lost 5%, on loopbacks whose losses are never weighed: `test_a_links_alert_does_not_end_while_it_still_loses_though_its_far_end_has_no_mirror` shows that.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_busy_hosts_at_a_failover.py::test_nor_when_the_stores_have_had_no_quorum`
+- **Test:** `tests/lab/sim/test_busy_hosts_at_a_failover.py::test_a_busy_host_is_not_called_silent_when_the_stores_have_had_no_quorum`
 - **Found by:** the check of the promises from outside
 
 **How it showed.** In a short run of the outage of [N333](N333.md), behind the relay: one rack had the notice for one host for 0.6 s, just as hopsight saw again. Another had it in one reading, 4 s after the start.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_simulation.py::test_a_second_bad_link_of_a_switch_is_alerted_while_the_first_is_open`, `tests/lab/sim/test_simulation.py::test_so_it_is_where_the_first_was_named_from_their_common_end`
+- **Test:** `tests/lab/sim/test_simulation.py::test_a_second_bad_link_of_a_switch_is_alerted_while_the_first_is_open`, `tests/lab/sim/test_simulation.py::test_a_second_bad_link_is_alerted_where_the_first_was_named_from_their_common_end`
 - **Found by:** the tests of the simulator, once other fixes had shifted its random draws
 
 **How it showed.** Two links of one leaf lose 5%. If the first was named from the leaf's end, that alert moved to the second link, which was a false all-clear for the first, and often back again.

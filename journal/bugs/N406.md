@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_black_holes.py::test_nor_do_those_that_a_policer_takes_hide_a_loud_one`
+- **Test:** `tests/localizer/test_black_holes.py::test_flows_that_a_policer_takes_do_not_hide_a_loud_black_hole`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:4500031`, `leaf-1-0` black-holed a quarter of its east-west flows, and its alert said `loss` throughout.

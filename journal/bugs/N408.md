@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_black_holes.py::test_repeats_that_a_hosts_policer_takes_in_part_say_nothing_of_its_tor`; `tests/localizer/test_black_holes.py::test_nor_do_flows_that_a_shut_link_kills_further_on_with_copies_missing`
+- **Test:** `tests/localizer/test_black_holes.py::test_repeats_that_a_hosts_policer_takes_in_part_say_nothing_of_its_tor`; `tests/localizer/test_black_holes.py::test_flows_that_a_shut_link_kills_further_on_with_copies_missing_do_not_hide_a_black_hole`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** As alerts of the wrong kind ([N325](N325.md)). Which seeds showed it was not recorded; the tests build the evidence by hand.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_side_by_side.py::test_a_dead_tor_below_a_dead_spine_is_not_put_on_one_link`, `::test_it_is_paged_too_if_that_was_the_leafs_only_spine`, `::test_and_not_for_one_link_then_either`, `::test_but_it_is_if_only_that_link_is_dead`
+- **Test:** `tests/lab/sim/test_side_by_side.py::test_a_dead_tor_below_a_dead_spine_is_not_put_on_one_link`, `::test_a_dead_tor_is_paged_below_its_leafs_only_spine_which_is_dead_too`, `::test_a_dead_tor_below_its_leafs_only_and_dead_spine_is_not_put_on_one_link`, `::test_a_tors_dead_link_below_a_dead_spine_is_named_as_a_link`
 - **Found by:** a tester's lead, followed in the simulator
 
 **How it showed.** A spine dies, and a second later a ToR below it. The ToR's alert said `blackhole`, with its other leaf, for as long as the run lasted. A restart of the localizer made no difference.

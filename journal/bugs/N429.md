@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_side_by_side.py::test_that_tor_gets_a_notice`
+- **Test:** `tests/lab/sim/test_side_by_side.py::test_a_tor_without_a_mirror_that_drops_replies_gets_a_notice`
 - **Found by:** tracing [N427](N427.md)
 - **Known issue:** If a ToR has no working mirror and drops all that its hosts send up one link, there is no `unobserved_loss` notice. The ToR reads `unobserved`.
 

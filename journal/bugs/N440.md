@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/ledger/store/test_spreading_damage.py::test_if_a_damaged_one_restarts_before_that_its_copy_does_not_speak_against_the_sound_one`
+- **Test:** `tests/ledger/store/test_spreading_damage.py::test_a_damaged_store_that_restarts_before_the_comparison_does_not_speak_against_the_sound_one`
 - **Found by:** reading the fix of [N280](N280.md)
 
 **How it showed.** On real stores: a damaged leader sent its snapshot to a second store, and one of those two restarted before the next comparison. All four cases of the test failed without the fix.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_new_topology.py::test_so_is_one_from_before_the_upgrade`
+- **Test:** `tests/localizer/test_new_topology.py::test_an_alert_from_before_the_upgrade_is_followed_at_the_same_part`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** A link was paged under `89bdff4`, acknowledged and shut. 30 s after the upgrade its alert was resolved, and both ends read healthy.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/store/test_given_up_but_running.py::test_so_it_does_at_loopback_addresses`
+- **Test:** `tests/ledger/store/test_given_up_but_running.py::test_a_restore_comes_up_beside_a_paused_store_at_loopback_addresses`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** After `give-up-store` and `restore-ledger` no ledger came up, until the store that was given up woke.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_two_causes_or_one.py::test_nor_is_a_leaf_that_eats_all_on_the_way_up_where_no_switch_ends_ip_in_ip`
+- **Test:** `tests/lab/sim/test_two_causes_or_one.py::test_a_leaf_that_eats_all_on_the_way_up_is_not_called_down_where_no_switch_ends_ip_in_ip`
 - **Found by:** trying the fix of N354 on other faults
 
 **Cause.** A first alert says `down` if no probe has passed since the last loss. That set the time at which a routed probe was sent against the time at

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/api/test_given_up_requests.py::test_nor_does_it_undo_a_later_change_for_a_request_that_waited_behind_thousands_of_connections`
+- **Test:** `tests/api/test_given_up_requests.py::test_a_request_that_waited_behind_thousands_of_connections_undoes_no_later_change`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** A plain `PUT /maintenance` took effect after a start and an end that the other node had confirmed, and muted the switch for 4

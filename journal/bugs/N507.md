@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_alert_life.py::test_nor_for_corruption_that_only_the_switchs_own_copies_showed`
+- **Test:** `tests/lab/sim/test_alert_life.py::test_no_all_clear_is_given_for_corruption_that_only_a_stopped_mirrors_copies_showed`
 - **Found by:** a tester of the core
 
 **How it showed.** On real processes, 4 of 6 ToRs that changed packets on the way to their hosts, and mended the checksum, were called clean 30 s

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_probe_budget.py::test_a_busy_host_that_is_seldom_probed_is_not_called_silent_but_one_that_is_off_is_told`, `tests/lab/sim/test_busy_hosts_at_a_failover.py::test_nor_when_the_budget_lets_it_be_probed_only_every_few_seconds_but_one_that_is_silent_is`
+- **Test:** `tests/lab/sim/test_probe_budget.py::test_a_busy_host_that_is_seldom_probed_is_not_called_silent_but_one_that_is_off_is_told`, `tests/lab/sim/test_busy_hosts_at_a_failover.py::test_where_hosts_are_probed_only_every_few_seconds_a_silent_one_is_called_so_and_a_busy_one_is_not`
 - **Found by:** the acceptance drill `three-a-second`, in the simulator
 
 **How it showed.** In 8 of 8 seeds many ToRs got a `hosts_silent` notice with no cause.

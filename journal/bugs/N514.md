@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_new_topology.py::test_its_end_then_says_so_and_a_link_whose_far_end_was_renamed_is_found_by_its_interface`
+- **Test:** `tests/localizer/test_new_topology.py::test_an_alerts_end_says_that_its_link_has_gone_and_a_renamed_link_is_found_by_its_interface`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** An acknowledged critical alert got a plain `resolved`, 35 to 50 s after the change.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/wire/test_spool.py`; expected to fail: `test_it_holds_a_burst_that_one_socket_with_privilege_would[stock rmem_max]`
+- **Test:** `tests/wire/test_spool.py`; expected to fail: `test_a_spool_holds_a_burst_that_one_socket_with_privilege_would[stock rmem_max]`
 - **Found by:** a tester of the clients
 - **Known issue:** Without `CAP_NET_ADMIN`, an analyzer's UDP `capture` can still overflow if `net.core.rmem_max` is under 4 MB or cores are short, and switches then stay `partial`; raise it to 256 MB. A capture on an `interface` is not affected.
 
@@ -20,7 +20,7 @@ still refused.
 
 **Attacked.** A second tester ran 18 switches on 5 cores. Without the privilege, 3 runs of 4 overflowed and in two no switch read healthy for 27
 s; with it, none of 3. One cause: the kernel reports a buffer's size doubled, so there were only half as many sockets as were needed. That is mended
-(`test_it_holds_a_burst_that_one_socket_with_privilege_would[few sockets]`), but the tester's runs were not repeated.
+(`test_a_spool_holds_a_burst_that_one_socket_with_privilege_would[few sockets]`), but the tester's runs were not repeated.
 
 Each socket also read the two clocks for itself, so on a busy machine packets changed places, and the first test failed now and then. They now
 share one reading.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/api/test_strangers.py::test_so_has_one_that_closes_the_connection_afterwards`
+- **Test:** `tests/api/test_strangers.py::test_a_client_that_offers_http_2_and_then_closes_the_connection_has_its_body_read`
 - **Found by:** a tester of the clients and connectors
 
 **How it showed.** `curl --http2 -H 'Connection: close'` got 422 for a sound request.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_unplaced_loss.py::test_a_tor_is_not_named_for_a_black_hole_of_a_leaf_without_ip_in_ip`, `tests/lab/sim/test_unplaced_loss.py::test_but_that_leaf_is`, `tests/lab/sim/test_unplaced_loss.py::test_a_tors_own_black_hole_is_not_put_on_its_link_to_the_other_leaf`, `tests/lab/sim/test_unplaced_loss.py::test_nor_is_the_other_leaf_paged_for_the_replies_that_it_eats_at_random`, `tests/lab/sim/test_unplaced_loss.py::test_nor_is_one_that_leaves_its_copies_missed`
+- **Test:** `tests/lab/sim/test_unplaced_loss.py::test_a_tor_is_not_named_for_a_black_hole_of_a_leaf_without_ip_in_ip`, `tests/lab/sim/test_unplaced_loss.py::test_a_leaf_without_ip_in_ip_is_named_for_its_black_hole`, `tests/lab/sim/test_unplaced_loss.py::test_a_tors_own_black_hole_is_not_put_on_its_link_to_the_other_leaf`, `tests/lab/sim/test_unplaced_loss.py::test_the_other_leaf_is_not_paged_for_the_replies_that_a_tor_eats_at_random`, `tests/lab/sim/test_unplaced_loss.py::test_a_tors_black_hole_that_leaves_its_copies_is_not_missed`
 - **Found by:** a tester of the localizer's fixes
 - **Known issue:** Where a ToR or one of its leaves ends no IP-in-IP, a black hole for replies may not be alerted: in the ToR if it takes under about 4% of the flows, or acts as they leave; on the link or in the leaf if it takes under about a fifth, or probes are capped; and on the link while a leaf of that pod has one too.
 

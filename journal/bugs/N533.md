@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/lab/sim/days/test_days.py::test_a_random_scenario_keeps_the_promises[border-dies]`, `tests/localizer/test_healthy.py::test_so_does_one_that_is_proved_just_as_a_link_stops_being_troubled`, `tests/localizer/test_bounded_work.py::test_when_work_is_short_the_rival_that_others_wait_for_is_weighed_before_a_bystander`
+- **Test:** `tests/lab/sim/days/test_days.py::test_a_random_scenario_keeps_the_promises[border-dies]`, `tests/localizer/test_healthy.py::test_a_fault_that_is_proved_just_as_a_link_stops_being_troubled_takes_back_its_losses`, `tests/localizer/test_bounded_work.py::test_when_work_is_short_the_rival_that_others_wait_for_is_weighed_before_a_bystander`
 - **Found by:** the test suite, after the fix of W13
 
 **How it showed.** `border-dies` passed at b9187e1. After [W13](W13.md)'s fix, which changed the random draws, 6% of its readings of undisturbed switches

@@ -15,7 +15,7 @@ The tests fail without the fix.
 
 **Attacked.** A second tester showed that the first fix did not mend the finder's own case: after 5 s without evidence a localizer starts afresh, and
 took over the clean spell without its gap. It now keeps the gap too, and so does a standby
-(`test_nor_by_a_standby_that_takes_over_after_that`).
+(`test_a_standby_does_not_clear_a_fault_for_a_spell_that_fell_in_a_loss_of_quorum`).
 
 **Cost.** An all-clear after such a gap can be up to 20 s later.
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** other
-- **Test:** `tests/lab/sim/test_unplaced_loss.py::test_a_mended_leaf_is_cleared_though_its_twin_eats_replies_above_tors_without_ip_in_ip`; expected to fail: `tests/lab/sim/test_unplaced_loss.py::test_so_is_one_that_had_eaten_replies_itself`
+- **Test:** `tests/lab/sim/test_unplaced_loss.py::test_a_mended_leaf_is_cleared_though_its_twin_eats_replies_above_tors_without_ip_in_ip`; expected to fail: `tests/lab/sim/test_unplaced_loss.py::test_a_mended_leaf_that_had_eaten_replies_is_cleared_though_its_twin_now_does`
 - **Found by:** a tester of the fix of N536
 - **Known issue:** Where ToRs end no IP-in-IP, the alert for a mended leaf that dropped packets with their copies can stay open for as long as another leaf of its pod does so to replies.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_flapping_last_hop.py::test_nor_if_its_spells_are_short_or_its_prober_has_no_other_rack`, `tests/lab/sim/test_flapping_last_hop.py::test_it_does_not_read_healthy_between_its_spells`, `tests/lab/sim/test_same_packets.py::test_a_tor_that_drops_all_for_its_hosts_one_second_in_four_and_a_rack_that_is_off_then`
+- **Test:** `tests/lab/sim/test_flapping_last_hop.py::test_a_flapping_tor_is_not_healthy_if_its_spells_are_short_or_its_prober_has_no_other_rack`, `tests/lab/sim/test_flapping_last_hop.py::test_a_flapping_tor_does_not_read_healthy_between_its_spells`, `tests/lab/sim/test_same_packets.py::test_a_tor_that_drops_all_for_its_hosts_one_second_in_four_and_a_rack_that_is_off_then`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:7100019`, with ERSPAN I. The ToR lost a quarter of its rack's traffic, had no alert, and read healthy.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/analyzer/test_waiting.py::test_it_says_that_it_is_joining_for_as_long_as_its_start_leaves_lost_probes_undecided`, `tests/api/test_api.py::test_it_is_not_ready_while_an_analyzer_that_has_just_started_takes_over_its_share`
+- **Test:** `tests/analyzer/test_waiting.py::test_an_analyzer_says_that_it_is_joining_for_as_long_as_its_start_leaves_lost_probes_undecided`, `tests/api/test_api.py::test_the_cluster_is_not_ready_while_an_analyzer_that_has_just_started_takes_over_its_share`
 - **Found by:** the test suite
 
 **How it showed.** `test_a_fault_pages_within_10_s_and_shows_in_prometheus_and_in_sql` failed once, at 52b0775. It begins a fault as soon as the cluster is

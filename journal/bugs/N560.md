@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_alert_life.py::test_nor_for_large_packets_on_links_that_are_named_from_their_tors`, `tests/lab/sim/test_alert_life.py::test_but_they_do_for_one_that_lost_replies_too`
+- **Test:** `tests/lab/sim/test_alert_life.py::test_small_replies_give_no_all_clear_for_large_packets_on_links_that_are_named_from_their_tors`, `tests/lab/sim/test_alert_life.py::test_small_replies_give_an_all_clear_for_an_uplink_that_lost_replies_too`
 - **Found by:** a tester of the core, on real processes
 
 **How it showed.** A ToR lost 5% of large packets on one uplink, and was paged. The leaf then stopped ending IP-in-IP, and 30 s later the alert resolved.

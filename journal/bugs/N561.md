@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_alert_life.py::test_so_is_a_black_hole_that_is_named_from_that_leaf`, `tests/lab/sim/test_alert_life.py::test_an_uplink_to_a_leaf_that_goes_dark_is_cleared_only_if_mended`
+- **Test:** `tests/lab/sim/test_alert_life.py::test_a_black_hole_that_is_named_from_a_leaf_that_goes_dark_is_cleared_only_if_mended`, `tests/lab/sim/test_alert_life.py::test_an_uplink_to_a_leaf_that_goes_dark_is_cleared_only_if_mended`
 - **Found by:** a tester of the core, in the simulator
 
 **How it showed.** A ToR's uplink was dead, or a black hole for 20% of flows. Its alert resolved at 46 s and at 37 s, while the link was still bad.

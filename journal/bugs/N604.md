@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_black_holes.py::test_flows_that_were_bound_for_a_shut_link_show_no_black_hole_before_it`, `::test_nor_do_those_that_a_known_black_hole_eats_at_the_next_hop`, `::test_nor_do_replies_that_a_loud_border_takes_with_their_copies_missing`
+- **Test:** `tests/localizer/test_black_holes.py::test_flows_that_were_bound_for_a_shut_link_show_no_black_hole_before_it`, `::test_flows_that_a_known_black_hole_eats_at_the_next_hop_show_none_before_it`, `::test_replies_that_a_loud_border_takes_with_their_copies_missing_show_no_black_hole_below`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:6400032`, `6400041` and `6400042` at 1d6fff3, the right switch was paged with the kind `blackhole`, for random loss of 0.1% or 0.2%.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_dead_twins.py::test_if_both_die_both_are_paged_within_three_seconds`, `tests/lab/sim/test_sound_switches.py::test_and_both_of_them_are_paged`
+- **Test:** `tests/lab/sim/test_dead_twins.py::test_twins_that_both_die_are_both_paged_within_three_seconds`, `tests/lab/sim/test_sound_switches.py::test_twins_that_die_together_are_both_paged`
 - **Found by:** a control for [L19](L19.md), in the simulator
 
 **How it showed.** With two borders, and two or three spines to a plane. In seven runs the later page came after 0.7 to 7.5 s, and once not within 10 s.

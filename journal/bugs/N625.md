@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_nor_is_a_link_by_proofs_that_only_lean_towards_its_chip`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_a_link_is_not_taken_back_by_proofs_that_only_lean_towards_its_chip`
 - **Found by:** cutting down a seed of [N4](N4.md)
 
 **How it showed.** A spine lost 0.12% on one link, behind policed mirrors. In one run of six the alert named the link, and 8 s later did not.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/store/test_given_up_but_running.py::test_and_so_it_does_if_the_paused_store_is_the_last`
+- **Test:** `tests/ledger/store/test_given_up_but_running.py::test_a_restore_comes_up_beside_a_paused_store_that_is_the_last`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** With `store-2` paused and given up, a restore on `store-0` waited for 60 s and said that etcd does not start on the backup.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_clear_under_a_stall.py::test_its_alert_stays_open`
+- **Test:** `tests/lab/sim/test_clear_under_a_stall.py::test_a_tors_alert_stays_open_while_its_hosts_stall`
 - **Found by:** a tester of the core, on real processes
 
 **How it showed.** ToRs lost 0.2% to 2% on the way to their hosts, and were paged. Their racks then stalled or went down, and 30 s later each alert resolved while the loss went on.

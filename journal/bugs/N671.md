@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_below_a_drained_leaf.py::test_a_dead_tor_is_paged_whole`, `::test_or_with_its_last_link_where_no_detour_can_get_to_it`, `::test_a_dead_last_link_is_not_called_the_whole_tor`
+- **Test:** `tests/lab/sim/test_below_a_drained_leaf.py::test_a_dead_tor_is_paged_whole`, `::test_a_dead_tor_is_paged_with_its_last_link_where_no_detour_can_get_to_it`, `::test_a_dead_last_link_is_not_called_the_whole_tor`
 - **Found by:** a tester of earlier fixes, on real processes
 
 **How it showed.** Both uplinks of a leaf were shut, or its only spine was off, and then a ToR below it died. No alert came. In the simulator it was the same with the leaf itself off.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_below_a_drained_leaf.py::test_a_lossy_last_link_is_paged`, `::test_so_it_is_on_the_way_up`
+- **Test:** `tests/lab/sim/test_below_a_drained_leaf.py::test_a_lossy_last_link_is_paged`, `::test_a_last_link_that_is_lossy_on_the_way_up_is_paged`
 - **Found by:** trying the neighbours of [N671](N671.md) in the simulator
 
 **How it showed.** A ToR's other leaf was drained or off, and its remaining leaf lost 0.5% on the link to it. No alert came.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_twin_leaves.py::test_at_equal_rates_the_pod_has_a_notice_that_stays`, `tests/lab/sim/test_twin_leaves.py::test_at_unequal_rates_the_worse_is_paged`; expected to fail: `tests/lab/sim/test_heavy_loss_still_missed.py::test_all_leaves_of_a_pod_that_lose_alike_on_their_way_down_are_paged`
+- **Test:** `tests/lab/sim/test_twin_leaves.py::test_leaves_that_lose_at_equal_rates_give_their_pod_a_notice_that_stays`, `tests/lab/sim/test_twin_leaves.py::test_the_worse_of_two_leaves_that_lose_at_unequal_rates_is_paged`; expected to fail: `tests/lab/sim/test_heavy_loss_still_missed.py::test_all_leaves_of_a_pod_that_lose_alike_on_their_way_down_are_paged`
 - **Found by:** a tester of the core, on real processes
 - **Known issue:** If all the leaves of a pod lose some percent on their links down, at about the same rate, none is alerted: its ToRs could be losing that. The pod gets `ambiguous_loss` notices.
 

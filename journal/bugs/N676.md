@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_policed_chip.py::test_its_alert_goes_on_naming_the_chip`
+- **Test:** `tests/lab/sim/test_policed_chip.py::test_an_alert_goes_on_naming_the_chip_once_its_switch_polices_ip_in_ip`
 - **Found by:** a tester of earlier fixes, on real processes
 
 **How it showed.** A spine's chip lost 5% and was paged. The spine then got a policer of 1,000 a second. In the simulator six updates followed in 14 s, three of them for the whole switch.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** other
-- **Test:** `tests/notify/test_fired_again.py::test_it_pages_again_though_the_pager_never_heard_of_the_first_ones_end`
+- **Test:** `tests/notify/test_fired_again.py::test_a_lost_alert_pages_again_though_the_pager_never_heard_of_the_first_ones_end`
 - **Found by:** a tester of the clients
 
 **How it showed.** With `python -m audit rollbacks`, seeds 74005 and 75002. The stores lost a paged alert. Alertmanager had it resolved, and half a second later

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_loud_neighbours.py::test_nor_is_it_named_for_its_old_losses_once_it_has_come_to_read_as_shut`, `::test_a_switch_that_passes_nothing_takes_all_routed_probes_whatever_its_rate_reads`
+- **Test:** `tests/localizer/test_loud_neighbours.py::test_a_link_is_not_named_for_its_old_losses_once_it_has_come_to_read_as_shut`, `::test_a_switch_that_passes_nothing_takes_all_routed_probes_whatever_its_rate_reads`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `beside-loud:8100031` border-0 drops everything, and the link from tor-0-8 to border-2 is shut. That link was paged at 10.2 s, and never got its `link_shut` notice.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_nor_is_one_whose_rate_reads_under_half_of_the_critical_while_it_leans_that_way`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_a_warning_that_leans_towards_critical_is_not_said_again_though_its_rate_reads_under_half_of_that`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:7100022` a leaf's black hole of 0.1% was updated as a warning when it was due a page.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_dead_twins.py::test_with_one_in_maintenance_they_share_one_true_page`
+- **Test:** `tests/lab/sim/test_dead_twins.py::test_twins_of_which_one_is_in_maintenance_share_one_true_page`
 - **Found by:** a tester of the core, in the simulator
 
 **How it showed.** In eight runs of eight, with two or three spines to a plane, both got only [L19](L19.md)'s notice.

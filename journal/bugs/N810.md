@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/notify/test_awkward_receivers.py::test_nor_does_it_come_late`
+- **Test:** `tests/notify/test_awkward_receivers.py::test_no_event_comes_late_as_the_receiver_comes_back`
 - **Found by:** the fix of [N519](N519.md), before which that event was lost
 
 **Cause.** An event that crashed its receiver was to hold back no other. So its switch's next event was tried at some moment, just after one more

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_cut_off_pod.py::test_sound_tors_are_not_blamed_beside_a_dead_one_when_both_leaves_drop_all_going_down`, `tests/lab/sim/test_cut_off_pod.py::test_and_so_is_the_one_tor_that_does_not_come_back_with_its_pod`
+- **Test:** `tests/lab/sim/test_cut_off_pod.py::test_sound_tors_are_not_blamed_beside_a_dead_one_when_both_leaves_drop_all_going_down`, `tests/lab/sim/test_cut_off_pod.py::test_the_one_tor_that_does_not_come_back_with_its_pod_is_paged`
 - **Found by:** a tester of the core, on real processes
 
 **How it showed.** One ToR of four was dead. Then both leaves began to drop all that goes down, and within 6 s the three sound ToRs were paged as `down`. In the simulator it was so on 3 seeds of 3, with the loss at the leaves' ingress.

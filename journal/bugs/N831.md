@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_cut_off_pod.py::test_no_leaf_is_paged_for_the_mtu_of_all_its_tors`, `tests/lab/sim/test_cut_off_pod.py::test_nor_for_a_class_that_they_all_drop`, `tests/lab/sim/test_cut_off_pod.py::test_nor_for_the_mtu_of_one_class`, `tests/lab/sim/test_cut_off_pod.py::test_nobody_hears_of_it_if_they_are_in_maintenance`, `tests/lab/sim/test_cut_off_pod.py::test_one_leaf_with_that_mtu_is_paged`
+- **Test:** `tests/lab/sim/test_cut_off_pod.py::test_no_leaf_is_paged_for_the_mtu_of_all_its_tors`, `tests/lab/sim/test_cut_off_pod.py::test_no_leaf_is_paged_for_a_class_that_all_its_tors_drop`, `tests/lab/sim/test_cut_off_pod.py::test_no_leaf_is_paged_for_the_mtu_of_one_class_at_all_its_tors`, `tests/lab/sim/test_cut_off_pod.py::test_nobody_hears_of_it_if_they_are_in_maintenance`, `tests/lab/sim/test_cut_off_pod.py::test_one_leaf_with_that_mtu_is_paged`
 - **Found by:** a tester of the core, on real processes
 
 **How it showed.** Four ToRs dropped every large packet with its copy, as after a mistake in their MTU. About 10 s later a leaf or both were paged for a black hole, on 2 seeds of 3; on the third nothing was said. It was the same for one class.

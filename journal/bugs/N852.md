@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/store/test_operators_slips.py::test_what_root_restores_is_the_stores`, `tests/ledger/store/test_operators_slips.py::test_and_so_is_what_root_founds_or_gives_up`
+- **Test:** `tests/ledger/store/test_operators_slips.py::test_what_root_restores_is_the_stores`, `tests/ledger/store/test_operators_slips.py::test_what_root_founds_or_gives_up_is_the_stores`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** `restore-ledger` exited 0, but the store, which runs as the service's user, could not read `restored/`.

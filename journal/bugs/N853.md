@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/ledger/test_damaged_day.py::test_and_that_cures_it_though_the_damage_is_to_the_folder_of_all_marks`
+- **Test:** `tests/ledger/test_damaged_day.py::test_give_up_archive_cures_damage_to_the_folder_of_all_marks`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** The error named the command, but after it no api node could adopt the archive, and nothing more was archived.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_unplaced_loss.py::test_and_that_leaf_for_what_it_loses_on_all_of_its_links_down`
+- **Test:** `tests/lab/sim/test_unplaced_loss.py::test_the_other_leaf_is_named_for_what_it_loses_on_all_of_its_links_down`
 - **Found by:** a control for [N532](N532.md), in the simulator
 
 **How it showed.** One of a pod's two leaves lost 1% on all of its links down. It was paged within 10 s in three runs of seven, counting one at 10.0 s.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_healthy.py::test_nor_do_unmarked_probes_that_meet_no_outage_overrule_marked_ones_at_a_top_switch`
+- **Test:** `tests/localizer/test_healthy.py::test_unmarked_probes_that_meet_no_outage_do_not_overrule_marked_ones_at_a_top_switch`
 - **Found by:** cutting down a seed of [N4](N4.md)
 
 **How it showed.** In `production:3700021` a border with outages read healthy once. On hand-built evidence it did so while its marked probes lost 0.2%.

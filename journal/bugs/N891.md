@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_failures.py::test_nor_for_a_spell_that_fell_in_a_restart_of_the_only_localizer`, `tests/lab/sim/test_failures.py::test_nor_by_one_that_comes_back_later_and_takes_the_lead`
+- **Test:** `tests/lab/sim/test_failures.py::test_a_fault_is_not_cleared_for_a_spell_that_fell_in_a_restart_of_the_only_localizer`, `tests/lab/sim/test_failures.py::test_a_localizer_that_comes_back_later_and_takes_the_lead_does_not_clear_a_fault_for_a_missed_spell`
 - **Found by:** a tester of the core
 
 **How it showed.** A ToR lost 2% for 3 s in every 22. All analyzers were killed for 2 s, over one spell. The alert resolved, the ToR read `healthy`, and it paged anew 5 s later, in three runs of three.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_failures.py::test_a_black_hole_is_still_called_one_after_a_restart`, `tests/lab/sim/test_failures.py::test_but_not_if_it_has_turned_into_other_loss_meanwhile`
+- **Test:** `tests/lab/sim/test_failures.py::test_a_black_hole_is_still_called_one_after_a_restart`, `tests/lab/sim/test_failures.py::test_a_black_hole_that_turned_into_other_loss_during_a_restart_is_no_longer_called_one`
 - **Found by:** a tester of the core
 
 **How it showed.** A leaf black-holed 0.3% of flows. After the analyzers restarted its alert was updated to `loss`, twice with the false direction `across`, and back again 2 to 16 s later.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_off_across_a_restart.py::test_it_is_still_known_to_be_off_and_only_its_twin_is_paged`, `tests/lab/sim/test_off_across_a_restart.py::test_one_that_comes_back_dead_in_the_gap_is_paged`
+- **Test:** `tests/lab/sim/test_off_across_a_restart.py::test_after_a_restart_a_switch_is_still_known_to_be_off_and_only_its_twin_is_paged`, `tests/lab/sim/test_off_across_a_restart.py::test_one_that_comes_back_dead_in_the_gap_is_paged`
 - **Found by:** a tester of the core, on real processes
 
 **How it showed.** One of three spines or borders was switched off, and another died 10 s later and was paged. Then the analyzers restarted, or the stores had no quorum for 7 s.

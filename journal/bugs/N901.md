@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_off_across_a_restart.py::test_so_is_one_that_comes_back_dead_beside_its_dead_twin_while_it_is_watched`
+- **Test:** `tests/lab/sim/test_off_across_a_restart.py::test_a_switch_that_comes_back_dead_beside_its_dead_twin_while_it_is_watched_is_paged`
 - **Found by:** a control for [N900](N900.md), in the simulator
 
 **How it showed.** Of three borders one was off and one dead. The first came back dead, and still read `out_of_service` 12 s later.

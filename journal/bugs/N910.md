@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/notify/test_kept_pages.py::test_it_gets_no_all_clear_for_as_long_as_its_switch_is_unobserved`
+- **Test:** `tests/notify/test_kept_pages.py::test_a_lost_alerts_page_gets_no_all_clear_for_as_long_as_its_switch_is_unobserved`
 - **Found by:** a tester of the fix of [N856](N856.md), on real processes
 
 **How it showed.** A backup; a spine died and was paged; all nodes were stopped, restored and started. 30 to 40 s later Alertmanager resolved the spine, which was

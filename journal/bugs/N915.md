@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** other
-- **Test:** `tests/notify/test_kept_pages.py::test_it_claims_no_fault_while_a_mended_one_cannot_be_told_from_a_flapping_one`; expected to fail: `tests/notify/test_present_state.py::test_an_alert_that_the_ledger_has_lost_is_resolved_at_once`
+- **Test:** `tests/notify/test_kept_pages.py::test_a_lost_alerts_page_claims_no_fault_while_a_mended_one_cannot_be_told_from_a_flapping_one`; expected to fail: `tests/notify/test_present_state.py::test_an_alert_that_the_ledger_has_lost_is_resolved_at_once`
 - **Found by:** the outside check of the promises
 
 **How it showed.** `python -m audit rollbacks --seed 77001` failed P35: two alerts that the feed no longer had stayed at Alertmanager for 33 s, saying that their switches drop packets.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_off_across_a_restart.py::test_it_is_known_to_be_off_though_it_is_in_maintenance_and_its_twin_that_dies_in_the_gap_is_paged`, `tests/lab/sim/test_off_across_a_restart.py::test_it_is_still_known_to_be_off_if_its_maintenance_ends_in_the_gap`
+- **Test:** `tests/lab/sim/test_off_across_a_restart.py::test_a_switch_in_maintenance_is_known_to_be_off_and_its_twin_that_dies_in_the_gap_is_paged`, `tests/lab/sim/test_off_across_a_restart.py::test_a_switch_is_still_known_to_be_off_if_its_maintenance_ends_in_the_gap`
 - **Found by:** a tester of the fix of [N900](N900.md), on real processes
 
 **How it showed.** One of three borders or spines was put in maintenance and switched off, and the analyzers later restarted. A twin that died in the gap was never paged (2 runs of 2).

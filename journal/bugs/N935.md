@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_failures.py::test_nor_for_a_spell_that_fell_in_a_gap_of_two_seconds`, `tests/lab/sim/test_failures.py::test_an_all_clear_after_so_short_a_gap_is_still_in_time`
+- **Test:** `tests/lab/sim/test_failures.py::test_a_fault_is_not_cleared_for_a_spell_that_fell_in_a_gap_of_two_seconds`, `tests/lab/sim/test_failures.py::test_an_all_clear_after_so_short_a_gap_is_still_in_time`
 - **Found by:** a tester of the core
 
 **How it showed.** ToRs lost 2% for 1 s in every 22. Two stores, or the only analyzer, were paused for about 2 s, over one spell. The alerts resolved, the ToRs read `healthy`, and they paged anew 12 s later.

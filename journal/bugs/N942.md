@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/ledger/test_ledger.py::test_a_view_keeps_which_mirrors_were_working`, `tests/localizer/test_new_topology.py::test_so_can_one_that_dies_while_all_nodes_are_stopped_for_the_change`
+- **Test:** `tests/ledger/test_ledger.py::test_a_view_keeps_which_mirrors_were_working`, `tests/localizer/test_new_topology.py::test_a_switch_that_dies_while_all_nodes_are_stopped_for_the_change_can_still_be_named`
 - **Found by:** a tester acting as an operator, on real processes
 
 **How it showed.** The nodes were stopped, a host was taken out of the topology, a spine or a ToR died, and the nodes were started. It read `unobserved`, and got no alert (3 runs of 3).

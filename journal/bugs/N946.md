@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_cut_off_in_a_gap.py::test_so_it_is_if_every_localizer_was_restarted`
+- **Test:** `tests/lab/sim/test_cut_off_in_a_gap.py::test_a_tor_that_eats_all_for_its_hosts_is_paged_if_every_localizer_was_restarted`
 - **Found by:** the tester who found [N945](N945.md)
 
 **How it showed.** In the simulator: the only analyzer is killed for 2 s, and [N122](N122.md)'s fault begins meanwhile. It is never paged.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_last_hop_outages.py::test_it_is_paged`
+- **Test:** `tests/lab/sim/test_last_hop_outages.py::test_a_tor_with_short_outages_towards_its_hosts_is_paged`
 - **Found by:** the sweep of [the exit rules](../exit-rules.md)
 
 **Cause.** [N938](N938.md)'s fix asks for witnesses that the mirror worked: lost loopbacks, or copies within 2 ms on both sides. No loopback takes that way, and a longer outage leaves no such copy.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_claims.py::test_it_is_told_once_and_truly[a leaf's fault leaves only one link of a bad ToR in view]`
+- **Test:** `tests/lab/sim/test_claims.py::test_a_fault_is_told_once_and_truly[a leaf's fault leaves only one link of a bad ToR in view]`
 - **Found by:** the tests, once the draws had changed
 
 **Cause.** Seven seconds into the leaf's fault, one proof put it on the link to another ToR, which lost as much itself. For a moment the leaf explained nothing on its other links, and one of those was proved from its ToR's end.

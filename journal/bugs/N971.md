@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_cut_off_pod.py::test_nor_for_the_mtu_of_one_class`
+- **Test:** `tests/lab/sim/test_cut_off_pod.py::test_no_leaf_is_paged_for_the_mtu_of_one_class_at_all_its_tors`
 
 **How it showed.** Once the draws had moved, `leaf-1-1` was paged for a black hole of 1.9% while all the ToRs below it dropped one class's large packets.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_side_by_side.py::test_but_it_is_if_only_that_link_is_dead`, `tests/localizer/alerts/test_shown_details.py::test_the_rate_leaves_out_the_probes_from_before_the_fault_began`
+- **Test:** `tests/lab/sim/test_side_by_side.py::test_a_tors_dead_link_below_a_dead_spine_is_named_as_a_link`, `tests/localizer/alerts/test_shown_details.py::test_the_rate_leaves_out_the_probes_from_before_the_fault_began`
 
 **How it showed.** `spine-0-0` is dead, and `leaf-0-1` drops all that it sends to `tor-0-1`. The alert names that link, but at 5.8 s it is updated to a black hole of 24%.
 

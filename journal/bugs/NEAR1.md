@@ -13,4 +13,4 @@ That link cannot be named either, since the sound border's other links lose too:
 On its own seed and three others all five faults are paged within 5.3 s. Most of the spines' pages name the link to the sound border, and list the spine itself as the other cause. They are not narrowed while the lossy border hides the other link.
 
 **The wrongly listed probes are mended.** The border's page listed three probes that its spines had dropped with their copies. A probe whose link's far end loses on its other links too is now listed last
-(`tests/localizer/test_listing.py::test_those_lost_towards_a_neighbour_that_loses_on_its_other_links_too_come_last`). It is not left out, since two lossy neighbours would then each wait for the other; the API says that either end may have dropped it ([N918](N918.md)).
+(`tests/localizer/test_listing.py::test_probes_lost_towards_a_neighbour_that_loses_on_its_other_links_too_are_listed_last`). It is not left out, since two lossy neighbours would then each wait for the other; the API says that either end may have dropped it ([N918](N918.md)).

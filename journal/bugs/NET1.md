@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_changing_topology.py::test_the_alert_for_a_link_to_a_dead_prober_outlasts_a_change`, `tests/lab/sim/test_changing_topology.py::test_so_does_one_that_the_last_release_wrote`, `tests/localizer/test_new_topology.py::test_a_link_is_followed_though_its_alert_names_the_whole_switch_for_two_faults`
+- **Test:** `tests/lab/sim/test_changing_topology.py::test_the_alert_for_a_link_to_a_dead_prober_outlasts_a_change`, `tests/lab/sim/test_changing_topology.py::test_the_last_releases_alert_for_a_link_to_a_dead_prober_outlasts_a_change`, `tests/localizer/test_new_topology.py::test_a_link_is_followed_though_its_alert_names_the_whole_switch_for_two_faults`
 - **Found by:** an independent test of the fix for [COR1](COR1.md), on real processes
 
 **How it showed.** A border lost 5% on its link to a prober, and was paged. That prober was killed, and a topology without one far server was applied. The alert was resolved 73 s later, while the fault lasted.

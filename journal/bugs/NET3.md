@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost page
-- **Test:** `tests/lab/sim/test_last_tor_of_a_pod.py::test_it_is_paged_if_it_dies`
+- **Test:** `tests/lab/sim/test_last_tor_of_a_pod.py::test_the_last_tor_of_a_pod_is_paged_if_it_dies`
 - **Found by:** an independent test of the fix for [COR4](COR4.md), on real processes
 
 **How it showed.** The ToR came back dead from its maintenance, or died while probing was paused. No page and no notice came in 25 s.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_last_tor_of_a_pod.py::test_so_is_its_pods_only_one[2]`
+- **Test:** `tests/lab/sim/test_last_tor_of_a_pod.py::test_a_pods_only_tor_is_paged_when_it_dies_without_any_ip_in_ip[2]`
 - **Found by:** a search for other cases of [NET2](NET2.md), in the simulator
 
 **How it shows.** Two pods had two racks each, and one was excluded. Its fellow's ToR died, and no page came in 12 s. With four pods it is paged after 7.5 s.

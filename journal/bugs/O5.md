@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_stutters.py::test_the_racks_of_a_prober_that_stutters_are_alerted_in_time`; what is left: `tests/lab/sim/test_stutters.py::test_tors_whose_copies_a_stuttering_analyzer_has_no_room_for_are_alerted_in_time`, `tests/lab/sim/test_stutters.py::test_and_so_they_are_on_other_seeds`
+- **Test:** `tests/lab/sim/test_stutters.py::test_the_racks_of_a_prober_that_stutters_are_alerted_in_time`; what is left: `tests/lab/sim/test_stutters.py::test_tors_whose_copies_a_stuttering_analyzer_has_no_room_for_are_alerted_in_time`, `tests/lab/sim/test_stutters.py::test_tors_with_gaps_in_their_copies_are_alerted_in_time_on_other_seeds`
 - **Known issue:** While an analyzer's `copies_overflowed` grows, 0.1% loss can take over 10 s to page; give it more CPU, or raise `net.core.rmem_max`. One that keeps being paused stands aside, but only if half of the analyzers are left.
 
 **How it showed.** On real processes, 4 of 15 ToRs that lost 0.1% of their replies were late: two beside an analyzer that was paused for

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/notify/test_refused_switch.py::test_nor_does_one_that_has_moved_to_an_archive_that_cannot_give_it`
+- **Test:** `tests/notify/test_refused_switch.py::test_a_refused_event_that_the_archive_cannot_give_delays_no_other_switchs`
 - **Found by:** an independent test of the archive
 
 **How it showed.** An event that the receiver had crashed on moved to the archive. With the archive away, or that file lost, no new page was sent.

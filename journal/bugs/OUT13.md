@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/repair/test_gaps.py::test_nor_at_an_api_node_that_starts_just_after_a_pause`
+- **Test:** `tests/repair/test_gaps.py::test_between_is_not_clear_at_an_api_node_that_starts_just_after_a_pause`
 
 **How it showed.** On real processes, with one host off throughout, both api nodes were restarted as a pause, a rack's exclusion and the host's exclusion ended. Each time `between` read `clear`, for up to 2 s.
 

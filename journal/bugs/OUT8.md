@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/repair/test_warnings.py::test_nor_while_localizers_that_have_restarted_still_have_too_few_probes`
+- **Test:** `tests/repair/test_warnings.py::test_a_warning_is_not_resolved_while_localizers_that_have_restarted_still_have_too_few_probes`
 
 **How it showed.** After all three analyzers were killed, three `link_shut` warnings and one `hosts_off` were resolved at Alertmanager, and came again 3 to 5 s later. The same followed a pause of 16 s, before [OUT7](OUT7.md)'s fix.
 

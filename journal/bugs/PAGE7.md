@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/notify/test_long_absence.py::test_blindness_that_ended_meanwhile_is_resolved`; `tests/notify/test_long_absence.py::test_so_is_a_notice`
+- **Test:** `tests/notify/test_long_absence.py::test_blindness_that_ended_meanwhile_is_resolved`; `tests/notify/test_long_absence.py::test_a_notice_that_ended_meanwhile_is_resolved`
 - **Found by:** a reading of the code against P35 and P87
 
 **Cause.** Only what the peer held was resolved. A peer that restarts holds nothing, though the pager's incident is still open. `SwitchFault` had a remedy, but only for alerts still in memory.

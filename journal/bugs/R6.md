@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/ledger/archive/test_held_up_archiver.py::test_it_also_notices_a_second_restore_of_the_same_backup`
+- **Test:** `tests/ledger/archive/test_held_up_archiver.py::test_a_held_up_archiver_notices_a_second_restore_of_the_same_backup`
 
 **How it showed.** It listed seals that the ledger had lost, and confirmed probes were not found.
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_side_by_side.py::test_nor_if_it_loses_far_less`, and the tests before it
+- **Test:** `tests/lab/sim/test_side_by_side.py::test_a_leaf_does_not_read_healthy_if_it_loses_far_less_than_the_alerted_tor`, and the tests before it
 
 **How it showed.** In an independent test on real processes, a leaf dropped 5% of what an alerted ToR sent east-west. It had no alert, read healthy, and passed `verify`.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/repair/test_parts.py::test_nor_does_maintenance_hide_that_or_its_loss`
+- **Test:** `tests/repair/test_parts.py::test_maintenance_does_not_hide_that_a_tor_is_out_of_sight_or_loses`
 
 **How it showed.** An independent test of the commands, on real processes, found it. The rack's only other uplink dropped 30%.
 

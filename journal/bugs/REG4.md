@@ -20,7 +20,7 @@ At first that held only above a quarter, and the next run at full size gave 0.1%
 **Since details are [measured](../arms.md).** The low rate's test passes, but that may be luck: it still failed with the first version of the table, every run's draws have moved since, and its cause was never traced. Most rates are now read from probes and losses of one set; one that only a proof gives is not.
 
 **Traced since.** After a gap in a mirror's copies, the table went on counting a fiftieth of the probes, and all of their losses. On the bench that tells 2% as 61%
-(`tests/localizer/test_rate.py::test_nor_does_a_gap_that_is_over_keep_later_probes_from_being_counted`). A second cause made rates far too low. Both are mended, and [standing-parts.md](../standing-parts.md) has them.
+(`tests/localizer/test_rate.py::test_a_gap_in_the_copies_that_is_over_does_not_keep_later_probes_from_being_counted`). A second cause made rates far too low. Both are mended, and [standing-parts.md](../standing-parts.md) has them.
 In two runs at full size before that fix, 3 rates of 796 were out by more than 4: by 5, 11 and 12, from three or four losses or outages each. Two of those are guarded against; the third, 4 of 326 on a first page, is not.
 
 **In eleven more runs at full size,** 4 of about 3,500 stated rates were out by more than 4. Two, of 7 and 14 times, had one kind of probe that lost 138 of 138, or 145 of 145: losses without their probes.

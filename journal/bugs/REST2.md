@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** lost data
-- **Test:** `tests/notify/test_pages_after_an_unnoted_restore.py`, `tests/api/test_unnoted_restore.py::test_nor_if_note_restore_is_run_only_then`
+- **Test:** `tests/notify/test_pages_after_an_unnoted_restore.py`, `tests/api/test_unnoted_restore.py::test_no_reader_skips_anything_if_note_restore_is_run_only_after_new_writes`
 - **Found by:** an independent attempt to break the fix of [U10](U10.md)
 
 **Cause.** The new generation begins at the api node's last mark in the backup. That is far back if the node was down then, and at 0 in a backup of `ebbdb235`.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** crash or hang
-- **Test:** `tests/lab/sim/test_fabric_files.py::test_and_so_it_is_behind_policed_mirrors`
+- **Test:** `tests/lab/sim/test_fabric_files.py::test_quiet_loss_at_an_empty_racks_tor_is_paged_behind_policed_mirrors`
 - **Found by:** an independent test of [shadows](../shadows.md), in the simulator. It was never released
 
 **How it showed.** With `empty-rack.yaml`, every mirror policed, and 0.2% loss at the empty rack's ToR, ordering probes raised an `IndexError`.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_stopped_tors.py::test_nor_if_its_mirror_then_both_lags_and_loses_most_copies`
+- **Test:** `tests/lab/sim/test_stopped_tors.py::test_a_sound_tor_is_not_paged_if_its_hosts_go_down_as_its_mirror_lags_and_loses_most_copies`
 - **Found by:** an independent test of the fix of [LOUD14](LOUD14.md), in the simulator
 
 **How it showed.** With no IP-in-IP, a rack went down while its ToR's copies came 2 to 3 s late and nine in ten were lost. It got the page that lists two causes.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_full_size_packets.py::test_nor_for_that_of_anothers_link_which_is_paged_in_time`
+- **Test:** `tests/lab/sim/test_full_size_packets.py::test_a_spine_that_cannot_copy_full_size_packets_is_not_named_for_anothers_link_which_is_paged_in_time`
 
 **How it showed.** One spine's link to a border dropped every full-size packet with its copy. Another spine's mirror could not copy such packets, and it was named.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/cli/test_switches.py::test_a_running_config_that_is_cut_short_is_refused`, `tests/cli/test_switches.py::test_so_is_that_of_another_switch`
+- **Test:** `tests/cli/test_switches.py::test_a_running_config_that_is_cut_short_is_refused`, `tests/cli/test_switches.py::test_the_running_config_of_another_switch_is_refused`
 - **Found by:** an independent test of the operator's tools
 
 **How it showed.** It exited 0, and its commands for EOS put our ACL in place of one that the file did not show.

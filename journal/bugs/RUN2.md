@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/notify/test_kept_pages.py::test_nor_while_the_restore_has_taken_its_switch_or_link_out_of_the_topology`
+- **Test:** `tests/notify/test_kept_pages.py::test_a_lost_alerts_page_gets_no_all_clear_while_the_restore_has_taken_its_part_out_of_the_topology`
 - **Found by:** an independent test of the operator's tools, on real processes
 
 **How it showed.** The restore took the topology back, so nothing probed that ToR. Its page was resolved at Alertmanager 30 s later.

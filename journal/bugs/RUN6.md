@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/preflight/test_in_the_lab.py::test_so_is_one_that_lacks_it_for_one_class_or_port`, `tests/preflight/test_in_the_lab.py::test_a_port_that_a_mirror_lacks_is_not_passed_without_ip_in_ip`
+- **Test:** `tests/preflight/test_in_the_lab.py::test_a_mirror_that_lacks_a_rule_for_one_class_or_port_is_found`, `tests/preflight/test_in_the_lab.py::test_a_port_that_a_mirror_lacks_is_not_passed_without_ip_in_ip`
 
 **How it showed.** An independent test of `preflight` took single filters off Open vSwitch. In four cases of four it asked for no change.
 

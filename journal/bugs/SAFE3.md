@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/repair/test_parts.py::test_nor_is_a_port_that_has_not_lately_answered`
+- **Test:** `tests/repair/test_parts.py::test_a_port_that_has_not_lately_answered_is_no_path`
 
 **How it showed.** An independent test of the commands, on real processes, found it. A server's other NIC was dead. Once the server was excluded from probing, its last ToR was safe to drain.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_so_is_a_warnings_but_only_while_its_loss_goes_on`
+- **Test:** `tests/localizer/alerts/test_rise_to_critical.py::test_a_warnings_rate_is_put_right_only_while_its_loss_goes_on`
 
 **How it showed.** In `whisper:8200002` a warning gave 0.049% for a loss of 0.01%. The draws have since moved, so that run itself could not be traced.
 

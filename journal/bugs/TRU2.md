@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_busy_hosts_at_a_failover.py::test_nor_when_its_one_answer_between_two_stalls_went_to_that_prober`; expected to fail: `tests/lab/sim/test_busy_hosts_at_a_failover.py::test_a_silent_host_is_told_in_time_though_its_prober_dies_meanwhile`
+- **Test:** `tests/lab/sim/test_busy_hosts_at_a_failover.py::test_a_busy_host_is_not_called_silent_when_its_one_answer_between_two_stalls_went_to_a_dead_prober`; expected to fail: `tests/lab/sim/test_busy_hosts_at_a_failover.py::test_a_silent_host_is_told_in_time_though_its_prober_dies_meanwhile`
 
 **How it showed.** The audit's run `crowded` had three `hosts_silent` notices without a cause. One came 9 s after a prober was cut off. With 30% of hosts busy, the simulator gave one on one seed of three.
 

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_heavy_loss.py::test_its_alert_lists_no_loopback_that_a_border_refused`
+- **Test:** `tests/lab/sim/test_heavy_loss.py::test_a_dead_spines_alert_lists_no_loopback_that_a_border_refused`
 
 **How it showed.** With spraying and no IP-in-IP, an update of a dead spine's alert listed three probes that had died in the borders. It did so on 2 of 8 unused seeds.
 

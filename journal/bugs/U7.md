@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_clear_under_a_stall.py::test_it_stays_open_though_the_topology_wrongly_says_that_copies_are_numbered`
+- **Test:** `tests/lab/sim/test_clear_under_a_stall.py::test_a_tors_alert_stays_open_though_the_topology_wrongly_says_that_copies_are_numbered`
 
 **How it showed.** A review of the defaults noted that `import-netbox` and the topology assume ERSPAN III, while the commonest chips send type I. In a simulation of that, the alerts of all five ToRs that went on losing probes were resolved once their hosts fell silent.
 

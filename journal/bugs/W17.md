@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/analyzer/test_verdict.py::test_nor_do_large_ones_from_before_the_way_here_grew_too_narrow`, `tests/analyzer/test_outcomes.py::test_a_changed_probe_excuses_its_silent_host_only_if_its_checksum_fails`
+- **Test:** `tests/analyzer/test_verdict.py::test_large_copies_from_before_the_way_grew_too_narrow_do_not_speak_for_later_ones`, `tests/analyzer/test_outcomes.py::test_a_changed_probe_excuses_its_silent_host_only_if_its_checksum_fails`
 
 **How it showed.** 9,147 such probes in `real-gear:400006`, and 27,592 in `real-gear:700006`.
 

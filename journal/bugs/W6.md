@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_one_class_or_size_is_not_named_because_a_few_other_probes_happened_to_get_through`, `tests/localizer/alerts/test_what_is_said.py::test_nor_because_the_others_got_through_before_the_fault_began`, `tests/localizer/alerts/test_what_is_said.py::test_loopbacks_that_turn_back_at_a_switch_show_no_direction`, `tests/localizer/alerts/test_what_is_said.py::test_across_is_not_said_of_a_switch_that_also_loses_on_the_way_up`
+- **Test:** `tests/localizer/alerts/test_what_is_said.py::test_one_class_or_size_is_not_named_because_a_few_other_probes_happened_to_get_through`, `tests/localizer/alerts/test_what_is_said.py::test_a_class_or_size_is_not_named_because_the_others_got_through_before_the_fault_began`, `tests/localizer/alerts/test_what_is_said.py::test_loopbacks_that_turn_back_at_a_switch_show_no_direction`, `tests/localizer/alerts/test_what_is_said.py::test_across_is_not_said_of_a_switch_that_also_loses_on_the_way_up`
 
 **How it showed.** In 15 of 351 alerts of one sweep: 6 classes, 7 sizes and 2 directions. After a first fix (f8e533e) there were still
 `real-gear:400004` and `loud:400000`, and a false `across` in `production:700017`.

@@ -13,7 +13,7 @@ The same happens if it ends no IP-in-IP.
 
 The faulty ToR gets no page either: [WIRE5](WIRE5.md).
 
-**A variation paged sound switches in four runs of six,** and in none since. A leaf's mirror lost 40%, and an analyzer was killed (`tests/lab/sim/test_bonded_pairs.py::test_nor_is_it_put_on_that_partner_or_a_leaf_when_their_copies_go_missing`).
+**A variation paged sound switches in four runs of six,** and in none since. A leaf's mirror lost 40%, and an analyzer was killed (`tests/lab/sim/test_bonded_pairs.py::test_what_a_tor_eats_is_not_put_on_its_partner_or_a_leaf_when_their_copies_go_missing`).
 
 - Probes that vanished below the leaf were left out, but those of them that lacked its copy were weighed, against the leaf. They are now left out too, while any vanish there.
 - In a gap of the sound ToR's mirror, the loopbacks that it refuses seemed to vanish before it. Those no longer count.

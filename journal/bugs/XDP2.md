@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/wire/test_xdp.py::test_without_a_copy_so_are_those_that_would_not_fit_one_chunk`
+- **Test:** `tests/wire/test_xdp.py::test_with_zero_copy_the_copies_that_would_not_fit_one_chunk_are_left_to_the_kernel`
 
 **How it showed.** An independent reading of the kernel's source found it, and the patches to `xsk_pool_get_rx_frame_size` confirm it. The first part would count as an overflow, and the second as a packet.
 

@@ -15,7 +15,7 @@ LENT, EARLIER = (Seal(Intent(n * MAX_BATCH, 9, b""), Outcome.answered, *np.zeros
 
 
 @pytest.mark.parametrize("is_owner", [True, False], ids=["its owner", "its standby alone"])
-def test_such_a_batch_gets_its_true_outcomes(is_owner):
+def test_a_batch_that_is_opened_late_gets_its_true_outcomes(is_owner):
     sealed, calls = list[Seal](), list[tuple]()
 
     def answer(method: str, args: tuple, now: float) -> object:

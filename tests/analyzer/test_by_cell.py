@@ -29,7 +29,7 @@ def fleet(cell_size: int = 24) -> Site:
 
 
 def told(site: Site, switch: str, purpose: int, ordered_by: int = NONE, visits: int = 1) -> dict[int, Evidence]:
-    """Of 50 loopbacks that all came home."""
+    """What each cell is told of 50 loopbacks that all came home."""
     plan = Plan.of(0, [segment(SWITCHES, site.fabric.number[switch], 50, visits=visits, purpose=purpose)])
     plan.segments["ordered_by"] = ordered_by
     traces, heard = Join(site, Counter()).expect(0, plan), Heard(0, np.full(50, PROMPT, np.uint8), 0.0, False)

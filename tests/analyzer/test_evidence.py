@@ -100,7 +100,7 @@ def test_the_rest_of_its_run_tells_random_loss_from_a_policer_and_an_outage(site
 
 @pytest.mark.parametrize(("copied", "due", "missed"), [(12, 0, 0), (6, 0, 0), (3, 11 + 11, 9)])
 def test_routed_runs_measure_a_mirror_that_cuts_them_short_and_that_no_loopback_passes(site, copied, due, missed):
-    """They pass it both ways, and each time count from their second copy on."""
+    """Routed runs pass the mirror both ways, and each time count from their second copy on."""
     traced = Traced(site, run=12)
     for index in range(copied, 12):
         traced.lose_copy(index, HOME - 1)
@@ -140,7 +140,7 @@ def test_a_run_that_left_after_a_pause_does_not_show_that_other_flows_were_spare
 
 @pytest.mark.parametrize(("spread", "witnessed"), [(1, []), (0.6, []), (0.4, [2]), (0, [1, 2, 3])])
 def test_runs_that_a_busy_prober_really_sent_within_a_moment_show_that_the_mirror_worked(site, spread, witnessed):
-    """It is catching up, so its steps take that share of their time."""
+    """The prober is catching up, so its steps take that share of their time."""
     traced = Traced(replace(site, rates=replace(site.rates, is_busy=True)), runs=5, steps=5 * THRIFTY, every=THRIFTY)
     traced.late_steps[:] = 400 - (1 - spread) * np.arange(5 * THRIFTY)
     for index in range(4, 16):
@@ -182,7 +182,7 @@ def test_the_tors_numbering_shows_a_drop_however_silent_the_host(site, last, lim
 
 
 @pytest.mark.parametrize("points", [[OUT_OF_TOR], [INTO_TOR, OUT_OF_TOR]])
-def test_but_a_lost_copy_before_a_silent_host_is_no_drop(site, points):
+def test_a_lost_copy_before_a_silent_host_is_no_drop(site, points):
     traced = Traced(site)
     for index in range(4):
         traced.lose(index, OUT_OF_TOR, OVERDUE)
@@ -301,7 +301,7 @@ FATES = st.one_of(
 @settings(deadline=None, max_examples=150)
 @given(fates=st.lists(FATES, min_size=8, max_size=8))
 def test_each_probe_is_told_of_once_however_many_looks_it_takes(site, run, fates):
-    """Those of a run that were lost in one place share a row. One that was last seen just short of another is only
+    """The probes of a run that were lost in one place share a row. One that was last seen just short of another is only
     in that row's `together`. A lost probe is counted up to the hop that it was bound for."""
     traced, told, silent = Traced(site, runs=8 // run, run=run), [], 0
     for look in range(4):

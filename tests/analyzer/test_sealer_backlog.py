@@ -56,7 +56,7 @@ def test_every_batch_is_sealed_in_the_end_however_many_had_to_wait(monkeypatch, 
     assert not line.ledger.open_batches()
 
 
-def test_it_keeps_only_so_many_seals_in_reserve(monkeypatch):
+def test_a_sealer_keeps_only_so_many_seals_in_reserve(monkeypatch):
     monkeypatch.setattr(sealer, "MOST_WAITING", 200)
     line = Timeline()
     line.cut_off_for(20, standby=True, sealed_by_another=True)
@@ -73,7 +73,7 @@ def test_a_new_batch_does_not_wait_behind_those_that_others_have_sealed_meanwhil
 
 
 def test_giving_up_the_dropped_batches_drops_no_others_and_holds_up_no_new_one(monkeypatch):
-    """Their seals would push out as many again, which would be given up in turn, without end."""
+    """Seals for the dropped batches would push out as many again, which would be given up in turn, without end."""
     monkeypatch.setattr(sealer, "MOST_WAITING", 2000)
     line = Timeline()
     line.cut_off_for(200)

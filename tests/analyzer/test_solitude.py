@@ -25,11 +25,11 @@ def solitude(configured: int, analyzers: int, probers: int, has_ledger: bool) ->
         pytest.param((1, 1, 0, False), False, id="there is no other"),
     ],
 )
-def test_it_stands_aside_only_when_it_is_of_no_use(state: tuple, stands_aside: bool) -> None:
+def test_an_analyzer_stands_aside_only_when_it_is_of_no_use(state: tuple, stands_aside: bool) -> None:
     alone = solitude(*state)
     assert [alone.has_lasted(tick / 10) for tick in range(20)][-1] == stands_aside
 
 
-def test_its_own_pause_does_not_count() -> None:
+def test_an_analyzers_own_pause_does_not_count_as_being_cut_off() -> None:
     alone = solitude(3, 1, 0, True)
     assert not any(map(alone.has_lasted, (0, 30, 30.1, 30.2)))

@@ -17,7 +17,7 @@ def rests(is_paused: Callable[[float], bool], others: Callable[[float], int], an
 
 
 @pytest.mark.parametrize(("every", "paused"), [(1, 0.8), (0.9, 0.6), (2.5, 1.5)])
-def test_it_rests_from_its_second_pause_until_it_has_run_steadily(every: float, paused: float) -> None:
+def test_an_analyzer_rests_from_its_second_pause_until_it_has_run_steadily(every: float, paused: float) -> None:
     def others(now: float) -> int:
         return 0 if now < 5 * every and now % every < paused + 0.1 else 2  # as it wakes, they seem dead
 
@@ -33,11 +33,11 @@ def test_single_pauses_and_long_work_are_no_stutter() -> None:
 
 
 @pytest.mark.parametrize(("analyzers", "others"), [(1, 0), (2, 0), (3, 1)])
-def test_it_does_not_rest_without_half_of_the_analyzers(analyzers: int, others: int) -> None:
+def test_an_analyzer_does_not_rest_without_half_of_the_others(analyzers: int, others: int) -> None:
     assert not rests(lambda now: now > 1 and now % 1 < 0.6, lambda _: others, analyzers)
 
 
-def test_it_comes_back_for_good_when_the_others_fail_or_rest_too() -> None:
+def test_a_resting_analyzer_comes_back_for_good_when_the_others_fail_or_rest_too() -> None:
     assert 10 < rests(lambda now: now % 1 < 0.6, lambda now: 0 if 10 < now < 13 else 2)[-1] < 12.1
 
 

@@ -28,7 +28,7 @@ HEADERS = {
 @pytest.mark.parametrize("erspan", HEADERS)
 @pytest.mark.parametrize("kind", ["probe", "reply", "loopback with a pattern"])
 @pytest.mark.parametrize("own_end", ["src", "dst"])
-def test_with_any_one_bit_flipped_and_cut_to_any_length(site, erspan, kind, own_end) -> None:
+def test_both_readers_agree_with_any_one_bit_flipped_and_at_any_length(site, erspan, kind, own_end) -> None:
     fabric, port = site.fabric, site.probing.port
     numbers = fabric.prober_address[1], fabric.nic_address[3], fabric.address[5]
     prober, nic, switch = (str(IPv4Address(int(number))) for number in numbers)

@@ -108,14 +108,14 @@ def test_small_copies_do_not_speak_for_large_ones(site) -> None:
     assert judged(site, *round_of(site, [*SOUND, "to-tor to-tor"], large=True), mirrors) == [NETWORK] * 2
 
 
-def test_nor_do_those_of_large_loopbacks_which_are_shorter_at_the_tor(site) -> None:
+def test_copies_of_large_loopbacks_which_are_shorter_at_the_tor_do_not_speak_for_large_probes(site) -> None:
     mirrors, (plan, sent) = Mirrors(site.fabric), round_of(site, SOUND * 10, large=True)
     sent.traces["nic"] = -1
     mirrors.count(plan, sent.traces, sent.unanswered, False)
     assert judged(site, *round_of(site, ["to-tor to-tor"], large=True), mirrors) == [UNKNOWN] * 2
 
 
-def test_nor_do_large_ones_from_before_the_way_here_grew_too_narrow(site) -> None:
+def test_large_copies_from_before_the_way_grew_too_narrow_do_not_speak_for_later_ones(site) -> None:
     """The hosts ignore probes, so no later copy is ever known to have been due."""
     mirrors = Mirrors(site.fabric)
     judged(site, *round_of(site, ["to-host to-host"] * 3, large=True), mirrors)

@@ -21,7 +21,7 @@ PLAN = Plan.of(0, ROWS)
 
 @pytest.fixture(scope="module")
 def records(site, small_scenario, write) -> np.ndarray:
-    """Of all the copies but the victim's."""
+    """The records of all the copies but the victim's."""
     network, capture = Network(small_scenario, site.fabric), Capture(site, Counter())
     probes = write(ROWS, first=FIRST).packets
     network.carry("prober-0", pack(probes[:VICTIM] + probes[VICTIM + 1 :]), 1.0)
@@ -78,7 +78,7 @@ def test_a_look_waits_for_a_paused_capture_but_not_for_ever(site, records, resum
     assert owner.analyzer.counters["looks_incomplete"] == (resumes_at == 99)
 
 
-def test_its_own_pause_is_no_wait_and_a_look_asked_for_long_ago_is_dropped(site, records) -> None:
+def test_an_analyzers_own_pause_is_no_wait_and_a_look_asked_for_long_ago_is_dropped(site, records) -> None:
     owner = Owner(site, records, paused=(9.95, 12.5))
     owner.now = 12.0
     owner.run_until(13, messages.Sent(FIRST, age_s=2))
@@ -86,7 +86,7 @@ def test_its_own_pause_is_no_wait_and_a_look_asked_for_long_ago_is_dropped(site,
     assert [at for at, message in owner.said if isinstance(message, messages.Traced)] == [pytest.approx(12.5)]
 
 
-def test_nor_for_one_that_is_gone(site, records) -> None:
+def test_a_look_does_not_wait_for_a_capture_that_is_gone(site, records) -> None:
     owner = Owner(site, records, paused=(9.95, 99))
     owner.run_until(10.1)
     owner.analyzers.remove("peer")
@@ -117,8 +117,8 @@ def test_no_mirror_is_sound_while_a_capture_overflows(site, records, mishap: str
     assert health[-1].counters["copies_overflowed"] == 9 * (mishap == "owner")
 
 
-def test_it_says_that_it_is_joining_for_as_long_as_its_start_leaves_lost_probes_undecided(site, records):
-    """It starts at second 5. Another's going, later on, is no start of its own."""
+def test_an_analyzer_says_that_it_is_joining_for_as_long_as_its_start_leaves_lost_probes_undecided(site, records):
+    """The analyzer starts at second 5. Another's going, later on, is no start of its own."""
     owner = Owner(site, records)
     owner.analyzers = ["owner"]
     owner.run_until(12)

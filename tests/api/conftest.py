@@ -104,7 +104,7 @@ class Desk:
         back_up(load_config(self.config_file), self._folder / "backup")
 
     def restore(self) -> None:
-        """With etcd's own tool, which leaves no trace in the ledger. The api nodes are left stopped."""
+        """Restores with etcd's own tool, which leaves no trace in the ledger. The api nodes are left stopped."""
         self.supervisor.kill("api-0", "api-1")
         self.etcd.kill()
         shutil.rmtree(data := self._folder / "etcd")
@@ -177,7 +177,7 @@ def client(desk: Desk) -> Iterator[Client]:
 
 @pytest.fixture
 def until() -> Callable[..., None]:
-    """For a test that brings its own cluster."""
+    """`Desk.until`, for a test that brings its own cluster."""
     return Desk.until
 
 

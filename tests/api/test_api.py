@@ -113,7 +113,7 @@ def test_nothing_is_healthy_once_the_localizers_fall_silent(desk, client):
     assert not client.status().ready
 
 
-def test_without_a_ledger_it_is_blind_and_confirms_nothing(desk, client):
+def test_without_a_ledger_an_api_node_is_blind_and_confirms_nothing(desk, client):
     desk.append("tor-0-4")
     desk.until(lambda: client.coverage().faulty == ["tor-0-4"])
     desk.etcd.send(signal.SIGSTOP)
@@ -194,7 +194,7 @@ def test_ready_needs_every_node_and_every_switch_probed(desk, client):
     assert client.status().waiting_for == ["analyzer-0 is not reporting", "2 switches are not being probed"]
 
 
-def test_it_is_not_ready_while_an_analyzer_that_has_just_started_takes_over_its_share(desk, client):
+def test_the_cluster_is_not_ready_while_an_analyzer_that_has_just_started_takes_over_its_share(desk, client):
     view = desk.healthy_view()
     view.nodes["analyzer-0"]["joining_seconds"] = 0.7
     desk.view = view

@@ -9,7 +9,7 @@ pytestmark = pytest.mark.cluster
 
 
 def test_an_open_alert_can_be_acknowledged_though_its_switch_has_left_the_topology(desk, client):
-    """It is resolved only once every prober is on the new file, so it pages for as long as one is down."""
+    """The alert is resolved only once every prober is on the new file, so it pages for as long as one is down."""
     desk.append("tor-of-old")
     desk.until(lambda: [event.switch for event in client.alerts().events] == ["tor-of-old"])
     assert client.ack("tor-of-old", "ada").state == "acknowledged"

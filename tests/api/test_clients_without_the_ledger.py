@@ -24,7 +24,7 @@ pytestmark = pytest.mark.cluster
 
 
 class Clients(Site):
-    """Beside the pager: a webhook, a program that follows the feed, and one that reads coverage."""
+    """A site that also has a webhook, a program that follows the feed, and one that reads coverage."""
 
     def __init__(self, cluster: Cluster, pager, hook, until) -> None:
         super().__init__(cluster, pager, until)
@@ -50,7 +50,7 @@ class Clients(Site):
         return [(data["switch"], data["seq"], data["state"]) for data in bodies.values() if "seq" in data]
 
     def await_agreement(self) -> None:
-        """Both have the ledger's events, each once, and each switch's in order."""
+        """Waits until the webhook and the follower have the ledger's events, each once, and each switch's in order."""
 
         def by_switch(events: list[tuple[str, int, str]]) -> list[tuple[str, int, str]]:
             return sorted(events, key=lambda event: event[0])

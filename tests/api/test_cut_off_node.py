@@ -16,7 +16,7 @@ pytestmark = pytest.mark.cluster
 
 @pytest.fixture
 def node(desk):
-    """Its own clients of the ledger."""
+    """A node's own clients of the ledger."""
     config = load_config(desk.config_file)
     with closing(Ledger(config)) as ledger, closing(History(config, ledger)) as history:
         yield SimpleNamespace(ledger=ledger, history=history)

@@ -29,7 +29,7 @@ def test_a_node_that_wakes_does_not_start_maintenance_for_a_client_that_has_gone
     assert client.maintenance() == []
 
 
-def test_nor_does_it_undo_a_later_change_for_a_request_that_waited_behind_thousands_of_connections(desk):
+def test_a_request_that_waited_behind_thousands_of_connections_undoes_no_later_change(desk):
     address, body = split_address(desk.addresses[0]), json.dumps({"by": "ada"})
     head = f"PUT /maintenance/tor-0-2 HTTP/1.1\r\nhost: localhost\r\ncontent-length: {len(body)}\r\n"
     desk.supervisor.pause("api-0")

@@ -115,7 +115,7 @@ def test_a_labels_long_body_is_bounded(desk, kind):
         assert status in (400, 404, 422) and megabytes < MOST_MB and cpu_s < MOST_CPU_S
 
 
-def test_so_is_one_of_many_fields_and_the_longest_topology(desk):
+def test_a_body_of_many_fields_and_the_longest_topology_are_refused_cheaply(desk):
     for path, body in (
         ("/labels/team=a", json.dumps(dict.fromkeys(range(240_000), 1))),
         ("/topology?by=ada", b"x" * (MOST_TOPOLOGY_BYTES - 1000)),

@@ -142,7 +142,7 @@ def test_maintenance_that_begins_at_once_warns_of_a_link_that_was_just_shut(desk
         httpx.delete(url, params=desk.as_of(), timeout=30).raise_for_status()
 
 
-def test_it_has_no_warning_on_a_sound_fabric_unless_its_client_does_not_wait(desk):
+def test_maintenance_has_no_warning_on_a_sound_fabric_unless_its_client_does_not_wait(desk):
     url = f"http://{desk.addresses[0]}/maintenance"
 
     def warning(switch: str = "leaf-1-1", **query: object) -> str | None:

@@ -116,7 +116,7 @@ def test_the_feed_reads_the_same_from_any_cursor(desk, client, feed, position):
     assert list(client.read_alerts(desk.cursor("alerts", position))) == feed[position:]
 
 
-def test_so_do_a_switchs_past_a_probe_and_what_a_webhook_reads(desk, client, feed):
+def test_a_switchs_past_a_probe_and_a_webhooks_events_read_the_same_after_the_move(desk, client, feed):
     assert client.switch("tor-1-1").alerts == [feed[1], feed[899]]
     assert client.probe(2**60 + 900).hops_from_alert == "tor-1-1"
     with closing(History(load_config(desk.config_file), desk.ledger)) as history:
@@ -185,7 +185,7 @@ def test_a_lost_file_does_not_stop_a_webhook(desk, feed, tmp_path):
         assert sent_to_a_webhook(desk, tmp_path, 600)[0][:2] == [1001, 1002]
 
 
-def test_and_the_webhook_is_told_which_events_it_has_missed(desk, feed, tmp_path):
+def test_a_webhook_is_told_which_events_it_has_missed_with_a_lost_file(desk, feed, tmp_path):
     (secret := tmp_path / "secret").write_text("whsec_" + "a" * 32)
     hook, deliveries, sent = Webhook(url="http://127.0.0.1/", secret_file=secret), Deliveries(desk.ledger.etcd), []
     deliveries.begin("told", 600)

@@ -118,7 +118,7 @@ def test_the_open_alerts_are_as_the_whole_feed_gives_them(history, feed, positio
 
 
 @pytest.mark.parametrize("has_indexes", [True, False])
-def test_and_so_are_each_switchs_past_ones(running_desk, history, feed, has_indexes):
+def test_each_switchs_past_alerts_are_as_the_whole_feed_gives_them(running_desk, history, feed, has_indexes):
     alerts, whole = history.alert_state(), AlertState().followed_by(feed)
     if not has_indexes:
         running_desk.ledger.etcd.write(delete_under(keys.ALERTS_INDEX))

@@ -33,7 +33,7 @@ def store(desk, fabric: Fabric) -> None:
 
 
 def lose_a_probe(desk, fabric: Fabric, switch: str) -> int:
-    """To the first host. An alert on that switch lists it, and it is archived."""
+    """Loses a probe to the first host. An alert on that switch lists it, and it is archived."""
     batch, none = batch_id(desk.ledger.new_epoch("prober-0"), 0), np.zeros(0, np.uint32)
     intent = Intent(batch, 1, replace(Plan.of(0, [segment(NICS, 0, 1)]), topology=fabric.fingerprint).encode())
     assert desk.ledger.commit_intent(intent) and desk.ledger.seal(Seal(intent, Outcome.network_timeout, none, none))
@@ -55,7 +55,9 @@ def capture(desk, switch: str) -> httpx.Response:
     return httpx.get(url, params={"switch": switch, "seq": 1}, timeout=60)
 
 
-def test_it_is_read_with_its_own_topology_from_the_ledger_and_then_from_the_archive(desk, client, monkeypatch):
+def test_an_old_probe_is_read_with_its_own_topology_from_the_ledger_and_then_from_the_archive(
+    desk, client, monkeypatch
+):
     monkeypatch.setattr(topologies, "PART_BYTES", 100)
     old = [former(desk, f"era{n}") for n in range(topologies.KEPT_IN_LEDGER + 1)]
     for fabric in old:
@@ -96,7 +98,7 @@ def test_a_small_step_takes_little_room_and_outlasts_the_whole_that_it_was_told_
     assert all(len(index.archive.read_file(f"topologies/{fabric.fingerprint}")) < 600 for fabric in fabrics[1:])
 
 
-def test_it_leaves_the_archive_only_after_the_outcomes_of_its_time(desk, monkeypatch):
+def test_a_topology_leaves_the_archive_only_after_the_outcomes_of_its_time(desk, monkeypatch):
     monkeypatch.setattr(topologies, "LATE_SEALS", 0)
     config, etcd, old = load_config(desk.config_file), desk.ledger.etcd, former(desk, "oldest")
     index, archiver = ArchiveIndex(config, etcd), Archiver(config, desk.ledger)
@@ -113,7 +115,7 @@ def test_it_leaves_the_archive_only_after_the_outcomes_of_its_time(desk, monkeyp
     assert [bool(topologies.from_archive(index.archive, each.fingerprint)) for each in (old, newest)] == [False, True]
 
 
-def test_if_that_was_never_stored_every_reader_is_told(desk, client):
+def test_every_reader_is_told_if_a_probes_topology_was_never_stored(desk, client):
     probe_id = lose_a_probe(desk, former(desk, "unstored"), "tor-1-0")
     answer = host_of(desk, probe_id)
     assert (answer.returncode, json.loads(answer.stdout)) == (3, {"host": None})
@@ -166,7 +168,7 @@ def test_a_node_that_starts_later_has_the_whole_curve_of_an_alert(desk):
     assert reader.points("tor", 9) == []
 
 
-def test_nor_does_one_that_the_disk_can_neither_read_nor_replace_keep_later_ones_out(desk, monkeypatch):
+def test_a_topology_that_the_disk_can_neither_read_nor_replace_keeps_no_later_one_out(desk, monkeypatch):
     def failing(real):
         def call(archive: Archive, *arguments: object) -> object:
             if f"topologies/{whole.fingerprint}" in arguments:

@@ -49,7 +49,7 @@ def event(seq: int, state: str = "firing", switch: str = "tor") -> AlertEvent:
     return AlertEvent(switch=switch, seq=seq, state=state, kind="loss", at=time.time())
 
 
-def test_it_lends_only_what_the_ledger_would_have_taken(tmp_path):
+def test_an_api_node_lends_only_what_the_ledger_would_have_taken(tmp_path):
     node = Node(tmp_path)
     assert [node.ask(stamp="stamp"), node.ask(stamp="older"), node.ask(stamp="stamp", apis=[])] == [True, None, None]
     read = node.tracker.last_before_outage
@@ -57,7 +57,7 @@ def test_it_lends_only_what_the_ledger_would_have_taken(tmp_path):
         assert node.ask(stamp="stamp") is None
 
 
-def test_it_lends_nothing_from_a_request_to_pause_until_it_has_read_the_ledger_again(tmp_path):
+def test_an_api_node_lends_nothing_from_a_request_to_pause_until_it_has_read_the_ledger_again(tmp_path):
     node = Node(tmp_path)
     with node.stand_in.restricting():
         node.tracker.last_before_outage = node.tracker.last_before_outage._replace(at=time.monotonic())
@@ -67,7 +67,7 @@ def test_it_lends_nothing_from_a_request_to_pause_until_it_has_read_the_ledger_a
     assert node.ask(stamp="stamp")
 
 
-def test_without_its_disk_it_lends_nothing_and_still_takes_an_alert(tmp_path):
+def test_without_its_disk_an_api_node_lends_nothing_and_still_takes_an_alert(tmp_path):
     (tmp_path / "api-0").touch()
     node = Node(tmp_path)
     assert (node.ask(stamp="stamp", last_batch=(MAX_BATCH, 9, "")), node.ask(event=event(1))) == (None, True)
@@ -163,7 +163,7 @@ def test_a_slow_disk_keeps_eight_probers_waiting_no_longer_than_one(tmp_path, mo
     assert len(Node(tmp_path).stand_in._log.last_batches) == 8
 
 
-def test_it_lends_though_its_disk_has_filled_since_it_started(tmp_path):
+def test_an_api_node_lends_though_its_disk_has_filled_since_it_started(tmp_path):
     if obstacle := namespaces.missing([]):
         pytest.skip(obstacle)
     command = ["unshare", "--mount", sys.executable, "-m", "tests.api.test_standing_in", tmp_path]

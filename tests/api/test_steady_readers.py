@@ -17,7 +17,7 @@ PROBES, READERS, BYTES_PER_S, LIMIT_S = 2_000_000, 12, 5e6, 30
 
 
 def tries_to_read_a_page(address: str) -> int | None:
-    """At a steady rate, as over a link of 40 Mbit/s. None if it never gets the whole page."""
+    """The tries that it takes to read a page at 40 Mbit/s. None if it never gets the whole page."""
     give_up_at, tries = time.monotonic() + LIMIT_S, 0
     while time.monotonic() < give_up_at:
         got, tries = 0, tries + 1
@@ -47,7 +47,7 @@ def test_a_dozen_readers_of_full_pages_do_not_cut_each_other_off(desk):
 
 
 def test_a_client_that_is_behind_gets_pages_that_fit_in_memory(desk):
-    """It asks for ranges and spells them out, at some 15 bytes a probe. Larkfield sends 27 million a second."""
+    """The client asks for ranges and spells them out, at some 15 bytes a probe. Larkfield sends 27 million a second."""
     with Client(desk.addresses) as client:
         cursor = [*client.read_outcomes(sample=PROBES)][-1].cursor
         seal_batches(desk, 30)

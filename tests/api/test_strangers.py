@@ -77,7 +77,7 @@ def test_an_unfinished_request_is_given_up_though_it_was_answered_and_a_long_pol
 
 
 def still_open(address: str, callers: dict[str, tuple[bytes, bytes]], staying: int = 0) -> list[str]:
-    """After 25 s, or once no more are left than should stay."""
+    """The callers whose connections are open after 25 s, or once no more are left than should stay."""
     with ExitStack() as stack:
         lines = {name: stack.enter_context(socket.create_connection(split_address(address))) for name in callers}
         for name, line in lines.items():
@@ -119,14 +119,14 @@ def test_a_value_that_json_cannot_give_back_is_refused_like_any_other(desk, body
 
 
 @pytest.mark.parametrize("path", ["/alerts", "/console/layout"])
-def test_without_tokens_it_tells_nothing_to_a_page_whose_name_was_pointed_at_loopback(desk, path):
+def test_without_tokens_the_api_tells_nothing_to_a_page_whose_name_was_pointed_at_loopback(desk, path):
     port = split_address(desk.addresses[0])[1]
     for name, is_ours in {"rebound.example": False, "localhost": True, "127.0.0.1": True, "[::1]": True}.items():
         reply = httpx.get(f"http://{desk.addresses[0]}{path}", headers={"host": f"{name}:{port}"}, trust_env=False)
         assert reply.is_success == is_ours, name
 
 
-def test_without_tokens_such_a_page_cannot_silence_a_switch(desk, client):
+def test_without_tokens_a_page_whose_name_was_pointed_at_loopback_cannot_silence_a_switch(desk, client):
     name = f"rebound.example:{split_address(desk.addresses[0])[1]}"
     url, headers = f"http://{desk.addresses[0]}/maintenance/tor-0-1", {"host": name, "origin": f"http://{name}"}
     httpx.put(url, params=desk.as_of(), json={"by": "mallory"}, headers=headers, trust_env=False)
@@ -142,7 +142,7 @@ def test_a_client_that_offers_http_2_has_its_body_read(desk):
         assert http.delete("/maintenance/tor-0-1", params=desk.as_of()).status_code == 204
 
 
-def test_so_has_one_that_closes_the_connection_afterwards(desk):
+def test_a_client_that_offers_http_2_and_then_closes_the_connection_has_its_body_read(desk):
     offer = {"connection": "Upgrade, close", "upgrade": "h2c"}
     with httpx.Client(base_url=f"http://{desk.addresses[1]}", headers=offer, trust_env=False) as http:
         assert http.put("/maintenance/tor-0-1", params=desk.as_of(wait=True), json={"by": "ada"}).status_code == 200

@@ -98,7 +98,7 @@ def test_an_alert_that_ends_because_its_switch_left_the_topology_is_not_called_c
 
 
 def test_up_goes_on_when_the_ledger_has_gone_back(desk, client, monkeypatch):
-    """If its loop ends, so does every node. After a restore its cursor is beyond the end of the feed."""
+    """If the command's loop ends, so does every node. After a restore its cursor is beyond the end of the feed."""
     listings = iter([client.alerts().model_copy(update={"cursor": "999999"}), client.alerts()])
     monkeypatch.setattr(client, "alerts", lambda: next(listings))
     rounds = iter([[], [], []])
@@ -117,7 +117,7 @@ def test_a_value_out_of_range_gets_one_line(desk, arguments):
 
 
 def test_a_token_for_another_machine_goes_in_the_clear_only_if_the_address_says_http(monkeypatch):
-    """As with `--api api-0.example:8080` and no authority, where the system trusts the API's certificate."""
+    """An example is `--api api-0.example:8080` with no authority, where the system trusts the API's certificate."""
     resolve = socket.getaddrinfo
     monkeypatch.setattr(socket, "getaddrinfo", lambda _, *rest: resolve("127.0.0.1", *rest))
 

@@ -85,7 +85,7 @@ def test_no_reader_skips_what_was_written_before_the_api_nodes_were_back(desk, c
 
 @pytest.mark.parametrize("has_folders", [True, False], ids=["before the api nodes", "after them, with no folders"])
 @pytest.mark.parametrize("grown_by", [1, 3], ids=["shorter", "longer"])
-def test_nor_if_note_restore_is_run_only_then(desk, client, has_folders, grown_by):
+def test_no_reader_skips_anything_if_note_restore_is_run_only_after_new_writes(desk, client, has_folders, grown_by):
     time.sleep(2 * SAVE_S)
     desk.back_up()
     desk.append("tor-0-0"), desk.append("tor-0-1")

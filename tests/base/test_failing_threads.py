@@ -33,7 +33,7 @@ def test_the_node_ends_and_says_why(work, name):
     assert node.returncode == 1 and f"part={name}" in node.stderr and "ZeroDivisionError" in node.stderr
 
 
-def test_but_it_goes_on_when_its_log_cannot_be_written():
+def test_a_node_goes_on_when_its_log_cannot_be_written():
     work = "import structlog\nfor _ in range(1000): structlog.get_logger().warning('full')\nprint('alive')"
     with open("/dev/full", "w") as full:
         node = subprocess.run([sys.executable, "-c", NODE + work], stdout=subprocess.PIPE, stderr=full, timeout=60)

@@ -34,7 +34,8 @@ Run = Callable[..., tuple[int, str]]
 
 @pytest.fixture
 def run(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture) -> Run:
-    """In a folder with a topology, and a `file` that no path can lead through. Settings replace the sound ones."""
+    """Runs commands in a folder with a topology, and a `file` that no path can lead through. Settings replace the sound
+    ones."""
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(os, "environ", {**os.environ, "HOPSIGHT_CONFIG": "hopsight.json"})  # `main` adds to it
     shutil.copy(TOPOLOGY, "topology.yaml")
@@ -103,7 +104,7 @@ def test_check_finds_two_nodes_on_one_port_of_one_machine(run: Run) -> None:
 
 @pytest.mark.parametrize("address", ["0.0.0.0:8080", "127.0.0.1:8080"])
 def test_check_lets_api_nodes_on_several_machines_listen_alike(run: Run, address: str) -> None:
-    """On every address, or behind a proxy on their own machine."""
+    """They may all listen on every address, or each behind a proxy on its own machine."""
     prober = {"mailbox": "192.0.2.1:1", "replies": 2, "gateway": 3}
     apis, security = {name: {"http": address} for name in "ab"}, {"tokens_file": "tokens", "trusted_network": True}
     assert run("check", probers={"prober-0": prober}, apis=apis, security=security)[0] == 0
@@ -148,7 +149,7 @@ def test_keys_make_issues_nothing_from_a_damaged_file(run: Run, name: str) -> No
     assert refusal(run("keys make --out keys")).startswith(f"keys/{name}: ")
 
 
-def test_nor_from_another_authoritys_key(run: Run) -> None:
+def test_keys_make_issues_nothing_from_another_authoritys_key(run: Run) -> None:
     assert run("keys make --out keys")[0] == run("keys make --out others")[0] == 0
     shutil.copy("others/authority.key", "keys")
     assert "is not the key of authority.pem" in refusal(run("keys make --out keys"))

@@ -35,7 +35,8 @@ def decode(*arguments: object) -> tuple[list[dict], list[dict]]:
 
 
 def as_tcpdump_read(text: str) -> list[tuple]:
-    """Its copies of Ethernet frames over IPv4: the packet, switch, type, sequence, and the inner TTL and addresses."""
+    """The copies of Ethernet frames over IPv4 that tcpdump printed: the packet, switch, type, sequence, and the inner
+    TTL and addresses."""
     address, copies = r"(\d+\.\d+\.\d+\.\d+)", []
     for number, packet in re.findall(r"^ +(\d+)  \d{4}-(.*?)(?=^ +\d+  \d{4}-|\Z)", text, re.M | re.S):
         outer = re.search(rf"{address} > \S+ GREv0, Flags \S.*?(?:seq (\d+), )?length \d+\s+erspan type(\d)", packet)

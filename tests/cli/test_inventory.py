@@ -17,7 +17,9 @@ OWN = Applied(by="sync", at=50, number=5, fingerprint=5)
     ("number", "at", "applies"), [(5, 50, 1), (6, 60, 1), (3, 30, 2), (4, 70, 1)],
     ids=["no change", "another's apply", "a restore", "another's apply after a restore"],
 )  # fmt: skip
-def test_it_applies_again_only_what_a_restore_took_back(small_scenario, tmp_path, monkeypatch, number, at, applies):
+def test_a_repeating_import_applies_again_only_what_a_restore_took_back(
+    small_scenario, tmp_path, monkeypatch, number, at, applies
+):
     present, applied, rounds = OWN.model_copy(update={"number": number, "at": at}), [], iter([None])
     client = SimpleNamespace(topology=lambda: SimpleNamespace(applied=present))
     monkeypatch.setenv(inventory.TOKEN_VARIABLE, "token")

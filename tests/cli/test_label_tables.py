@@ -22,7 +22,7 @@ SAVED = {
 
 
 @pytest.mark.parametrize("form", SAVED)
-def test_it_reads_as_a_clean_one_does(tmp_path: Path, form: str) -> None:
+def test_a_spreadsheets_export_reads_as_a_clean_table_does(tmp_path: Path, form: str) -> None:
     (file := tmp_path / "hosts.csv").write_bytes(SAVED[form].encode())
     labels = {"team=web search": ["gpu01"], "team=ads": ["gpu02"], "job=4711": ["gpu01", "gpu02"]}
     assert read_table(file) == (["team", "job"], labels)

@@ -96,7 +96,7 @@ def test_a_session_that_sonic_would_not_change_has_to_be_undone_first(site: Site
         site.run("a/tor", *site.running(database), *options)
 
 
-def test_so_has_one_on_eos(site: Site) -> None:
+def test_a_session_that_eos_would_not_change_has_to_be_undone_first(site: Site) -> None:
     session = "monitor session hopsight destination tunnel mode gre source 10.1.0.2 destination 192.0.2.{} ttl 64\n"
     assert warnings(site, EOS + session.format(1)) == ""
     with pytest.raises(BadInput, match=r"to 192\.0\.2\.2.* --undo"):

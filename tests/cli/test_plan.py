@@ -30,7 +30,7 @@ def costs(*arguments: object) -> dict:
 
 @pytest.fixture
 def configured(tmp_path: Path) -> Callable[..., Path]:
-    """It has no keys yet, as before an installation."""
+    """Writes a configuration that has no keys yet, as before an installation."""
     (tmp_path / "topology.yaml").write_text(topology_of(Scenario(duration=1, fabric=FABRIC)).model_dump_json())
 
     def write(**sections: object) -> Path:
@@ -63,7 +63,7 @@ def test_under_tight_caps_it_says_so_and_asks_for_the_probers_that_would_do(conf
     assert "Add probers" in plan("--config", tight) and costs("--config", tight)["probers"] in (11, 12)
 
 
-def test_it_needs_a_topology_or_a_configuration(monkeypatch) -> None:
+def test_plan_needs_a_topology_or_a_configuration(monkeypatch) -> None:
     monkeypatch.delenv("HOPSIGHT_CONFIG", raising=False)
     with pytest.raises(BadInput, match="give a topology file, or --config"):
         plan()

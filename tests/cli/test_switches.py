@@ -91,7 +91,7 @@ def site(tmp_path: Path) -> Site:
 
 
 def loaded(database: dict, fragment: dict) -> dict:
-    """As `config load` merges, field by field."""
+    """Merges a fragment into the database as `config load` does, field by field."""
     database = copy.deepcopy(database)
     for table, entries in fragment.items():
         for key, fields in entries.items():
@@ -148,7 +148,7 @@ def test_the_operators_table_gets_no_port_where_its_rules_would_copy_customers_p
     assert bound(changed) == {"ingress": ["Ethernet0", "PortChannel1"]}
 
 
-def test_nor_a_rule_above_the_highest_priority(site: Site) -> None:
+def test_the_operators_table_gets_no_rule_above_the_highest_priority(site: Site) -> None:
     database = loaded(ON_EVERY_PORT, {"ACL_RULE": {"EVERFLOW|RULE_1": {"PRIORITY": "999999"}}})
     assert {key.split("|")[0] for key in site.sonic(*site.running(database))["ACL_RULE"]} == {"HOPSIGHT_INGRESS"}
 
@@ -326,7 +326,7 @@ def test_no_file_is_written_if_a_folder_is_in_the_place_of_one(site: Site) -> No
     assert os.listdir(site.folder / "out") == ["spine.json"]
 
 
-def test_nor_does_any_when_the_disk_fills(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_no_file_is_left_when_the_disk_fills(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
     def filling(path: Path, text: str, **options: str) -> int:
         return write(Path("/dev/full") if path.name.endswith(".undo.sh") else path, text, **options)
 
@@ -438,7 +438,7 @@ def test_an_interfaces_name_adds_no_command_and_takes_away_no_filter(site: Site,
         site.eos(bundles={name: ["Ethernet2"]})
 
 
-def test_nor_does_an_address(site: Site) -> None:
+def test_an_address_adds_no_command_and_takes_away_no_filter(site: Site) -> None:
     with pytest.raises(BadInput, match=r"switches\.spine\.address"):
         site.eos(address="10.1.0.1\nusername mallory nopassword")
     site.probers["station"] = "10.0.0.1 any\n   5 permit ip any any\n!"
@@ -504,7 +504,7 @@ def test_a_running_config_that_is_cut_short_is_refused(site: Site) -> None:
 
 
 @pytest.mark.parametrize("system", ["eos", "sonic"])
-def test_so_is_that_of_another_switch(site: Site, system: str) -> None:
+def test_the_running_config_of_another_switch_is_refused(site: Site, system: str) -> None:
     def printed(hostname: str) -> object:
         if system == "eos":
             return site.eos(*site.running(f"hostname {hostname}\n!\n{RUNNING_CONFIG}"))

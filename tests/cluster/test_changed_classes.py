@@ -20,7 +20,7 @@ from hopsight_lab.scenario.schema import CLASSES
 
 @pytest.mark.parametrize(("classes", "live"), [({"default": CLASSES["default"]}, ["prober-0"]), (CLASSES, [])])
 def test_only_nodes_with_the_same_classes_hear_each_other(tmp_path: Path, monkeypatch, classes, live) -> None:
-    """Their counts are laid out by class. Read by other classes they give false rates, or a healthy that no probe of
+    """Nodes' counts are laid out by class. Read by other classes they give false rates, or a healthy that no probe of
     the class has earned, or an error at every message."""
     monkeypatch.setattr(signal, "signal", lambda *_: None)
     with closing(Ports()) as ports:

@@ -21,7 +21,7 @@ from hopsight_lab.cluster.ports import Ports
 
 
 class Copies(NamedTuple):
-    """Its fields have moved, `overflows` is gone, and two are new."""
+    """A later build's message, in which the fields have moved, `overflows` is gone, and two are new."""
 
     number: int
     records: np.ndarray

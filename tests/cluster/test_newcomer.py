@@ -64,7 +64,9 @@ def joining(small_scenario, tmp_path, monkeypatch) -> Iterator[Joining]:
 
 
 @pytest.mark.parametrize("registers_after_s", [0, 1])
-def test_it_is_met_once_it_is_heard_and_not_at_each_nodes_own_next_look(joining, monkeypatch, registers_after_s):
+def test_a_new_node_is_met_once_it_is_heard_and_not_at_each_nodes_own_next_look(
+    joining, monkeypatch, registers_after_s
+):
     """Meanwhile the analyzers would pass a batch's copies to different owners."""
     monkeypatch.setattr(node, "MEMBERS_S", 1000)
     assert joining.run(lambda: joining.asked, is_new_up=False)

@@ -11,7 +11,8 @@ from hopsight.cluster.split import Split
 
 
 def stands_aside(ours: str, theirs: str, analyzers: str = "abc", until_s: float = 99) -> list[bool]:
-    """At each half second. Probers are `p` and `q`, and the two groups' views take turns until the other stops."""
+    """Whether our group stands aside, at each half second. Probers are `p` and `q`, and the two groups' views take
+    turns until the other stops."""
     config = SimpleNamespace(analyzers=dict.fromkeys(analyzers), probers=dict.fromkeys("pq"))
     live = {ANALYZER: [name for name in ours if name in analyzers], PROBER: [name for name in ours if name in "pq"]}
     asked, said = [], []

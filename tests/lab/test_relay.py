@@ -76,7 +76,7 @@ def test_a_cut_holds_bytes_back_and_loses_none(network, node):
 
 
 def test_a_process_that_starts_during_a_cut_is_cut_too(tmp_path):
-    """As when a store's guard starts etcd again."""
+    """That happens when a store's guard starts etcd again."""
     groups: dict[int, str] = {}
     with closing(Ports()) as ports, closing(Relay(lambda: groups)) as relay, Callee() as callee:
         threading.Thread(target=callee.serve_forever, daemon=True).start()
@@ -92,7 +92,7 @@ def test_a_process_that_starts_during_a_cut_is_cut_too(tmp_path):
 
 
 def test_a_caller_that_hangs_up_at_once_is_cut_too(tmp_path):
-    """As when a call times out before the relay has looked for its owner."""
+    """That happens when a call times out before the relay has looked for its owner."""
     hanging_up = (
         "import socket, sys\n"
         "for _ in range(20):\n"

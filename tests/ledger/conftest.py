@@ -87,7 +87,7 @@ class Stores:
         return self._stack.enter_context(closing(Ledger(config, node=node)))
 
     def history(self) -> History:
-        """As a new api node would have it."""
+        """The history as a new api node would have it."""
         return self._stack.enter_context(closing(History(self.config, self.connect())))
 
     def start_without_guard(self, name: str) -> None:
@@ -136,7 +136,7 @@ class Stores:
         return subprocess.run(command, capture_output=True, text=True)
 
     def restore(self, *arguments: object) -> subprocess.CompletedProcess:
-        """For a site without archived files, whose operator knows of no probe unless the arguments name one."""
+        """Restores a site without archived files, whose operator knows of no probe unless the arguments name one."""
         return self.command("restore-ledger", "--after-probe", 0, *arguments)
 
     def await_complaint(self, words: str, name: str = "store-0") -> None:
@@ -184,7 +184,7 @@ class Stores:
 
 @contextmanager
 def wrong_clock(skew_s: float) -> Iterator[None]:
-    """For this process's Python code. gRPC keeps the true time, since its C core reads that for deadlines."""
+    """Skews the clock of this process's Python code."""
     true_time = SimpleNamespace(**vars(time))
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("grpc._channel.time", true_time)

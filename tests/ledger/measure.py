@@ -86,7 +86,7 @@ def test_cores(stores):
 
 
 def call_at_larkfields_rate(config, name: str, start_at: float, seconds: float) -> float:
-    """As one of 16 processes that make 58 writes and 40 reads a second in all. Returns the cores that it took."""
+    """Calls as one of 16 processes that make 58 writes and 40 reads a second in all. Returns the cores that it took."""
     ledger, paced = Ledger(config), random.Random(name)
     epoch, number = ledger.new_epoch(name), 0
     time.sleep(start_at - time.time() + paced.random())

@@ -101,7 +101,7 @@ def test_a_removed_labels_hosts_are_kept_for_as_long_as_the_timeline(node):
     assert node.names(keys.LABEL_CHANGE) == []
 
 
-def test_they_are_kept_while_the_timelines_last_hour_is(node):
+def test_a_removed_labels_hosts_are_kept_while_the_timelines_last_hour_is(node):
     for hosts in (("a", "b"), ()):
         assert node.labels.write(Label(name="job=1", hosts=hosts, by="me", at=1), node.stores.ledger.revision())
     node.write_one_of_each(time.time())

@@ -100,7 +100,7 @@ def fleet(start_stores, tmp_path: Path, monkeypatch) -> Fleet:
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_whatever_happens_it_changes_only_when_asked_and_always_when_all_files_ask(fleet: Fleet, tmp_path, seed: int):
+def test_the_topology_changes_only_when_asked_and_always_when_all_files_ask(fleet: Fleet, tmp_path, seed: int):
     draw, confirmed, had, is_from_files = random.Random(seed), 0, list[int](), True
     edits: dict[int, int] = {}  # by machine: an operator's change of its file, since the topology last changed
     fleet.start(*MACHINES)
@@ -192,7 +192,7 @@ def test_an_apply_that_was_held_up_does_not_undo_a_later_repeat_of_the_last(flee
     assert fleet.settled() == 1 == fleet.ledger.read_applied().number
 
 
-def test_nor_does_a_file_that_was_changed_before_such_a_repeat(fleet: Fleet):
+def test_a_file_that_was_changed_before_a_repeated_apply_does_not_undo_it(fleet: Fleet):
     fleet.start(*MACHINES), fleet.apply(1), fleet.settled()
     fleet.stop(*MACHINES), fleet.write(2, *MACHINES), fleet.start(0, 1)
     assert fleet.settled() == 1

@@ -73,7 +73,7 @@ def test_a_prober_that_knew_nothing_waits_for_the_api_node_that_did(stores):
     assert commit(prober, present.stamp) is True
 
 
-def test_it_does_not_wait_for_ever_for_a_node_that_is_down(stores):
+def test_a_prober_does_not_wait_for_ever_for_an_api_node_that_is_down(stores):
     back_up(stores)
     restore(stores)
     assert commit(prober := stores.connect(node="prober-0")) is False
@@ -98,7 +98,7 @@ def test_a_restore_says_what_it_brings_back_and_later_changes_are_made_again_how
 
 
 @pytest.mark.parametrize("witness", ["api-0", "prober-0"], ids=["that saw each change", "that read them all at once"])
-def test_so_are_a_lift_and_a_resume_that_many_changes_have_followed(stores, witness):
+def test_a_lift_and_a_resume_that_many_changes_have_followed_are_made_again_after_a_restore(stores, witness):
     api = stores.connect(node="api-0")
     ask(api, "exclude", "kept", "lifted", "limited", "excluded anew")
     ask(api, "pause")

@@ -54,7 +54,7 @@ def machines(stores, monkeypatch) -> Machines:
 
 @pytest.mark.parametrize("wrong_s", [-HOUR_S, HOUR_S])
 def test_a_wrong_clock_neither_ends_it_early_nor_lengthens_it(machines, wrong_s):
-    """That of the node that begins it, and that restarts meanwhile."""
+    """The wrong clock is that of the node that begins the maintenance, and that restarts meanwhile."""
     machines.start("right")
     machines.start("wrong", wrong_s)
     machines.lasts(5)
@@ -109,7 +109,9 @@ def test_a_node_that_never_counted_it_does_not_end_it_by_its_clock_while_the_oth
 
 
 @pytest.mark.parametrize("reboots", [False, True])
-def test_nor_does_one_that_comes_back_with_its_clock_ahead(machines, monkeypatch, tmp_path, reboots):
+def test_a_node_that_comes_back_with_its_clock_ahead_does_not_end_maintenance_early(
+    machines, monkeypatch, tmp_path, reboots
+):
     machines.start("right"), machines.start("wrong")
     machines.lasts(5)
     machines.begin()

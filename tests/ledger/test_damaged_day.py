@@ -116,9 +116,7 @@ def test_a_damaged_folder_of_marks_names_the_command_that_cures_it(start_stores,
     assert ask(stores) == (first + later, [], [])
 
 
-def test_and_that_cures_it_though_the_damage_is_to_the_folder_of_all_marks(
-    start_stores, archive_at, spoil, monkeypatch
-):
+def test_give_up_archive_cures_damage_to_the_folder_of_all_marks(start_stores, archive_at, spoil, monkeypatch):
     stores = start_stores(how_many=1)
     (first, _), index = archive_at(stores, 0), ArchiveIndex(stores.config, stores.ledger.etcd)
     spoil(stores.config.archive.path / "identity")

@@ -19,7 +19,8 @@ pytestmark = pytest.mark.cluster
 
 
 def flip(stores, key: bytes, after: bytes = b"") -> None:
-    """In the first store, which clients ask first. The digit that follows `after` in the key's value changes."""
+    """Damages a value in the first store, which clients ask first. The digit that follows `after` in the key's value
+    changes."""
     (stored,) = stores.eventually(lambda: stores.ledger.etcd.read(get(key))[0])
     entry, member = stored.SerializeToString(), stores.ledger.etcd.members[0]
     offset = entry.index(stored.value) + stored.value.index(after) + len(after)
@@ -37,7 +38,7 @@ def flip(stores, key: bytes, after: bytes = b"") -> None:
 
 
 def new_generation(stores) -> Lineage:
-    """After the stores' last comparison, so that for a minute they do not find its damage themselves."""
+    """Begins a generation after the stores' last comparison, so that for a minute they do not find its damage."""
     stores.eventually(lambda: note_recovery(stores.ledger.etcd, "an outage") or True)
     return stores.eventually(stores.ledger.rollbacks.check)
 

@@ -17,7 +17,7 @@ pytestmark = pytest.mark.cluster
 
 
 class Prober:
-    """As a real one, it keeps its epoch until the ledger refuses that."""
+    """A stand-in for a prober, which like a real one keeps its epoch until the ledger refuses that."""
 
     def __init__(self, stores) -> None:
         self._stores, self.sealed = stores, []

@@ -22,7 +22,8 @@ PATIENCE_S = 20
 
 @contextmanager
 def store() -> Iterator[tuple[Member, list[str]]]:
-    """It does as a request's key says. The list has the address that each request came from."""
+    """A stand-in for a store, which does as a request's key says. The list has the address that each request came
+    from."""
     callers = []
 
     def answer(request: bytes, context: grpc.ServicerContext) -> bytes:
@@ -93,7 +94,7 @@ def test_after_a_cut_the_store_is_called_anew_and_tcp_is_not_waited_for():
 
 
 def cut_and_heal() -> None:
-    """In a network of its own, which must have gRPC's threads too."""
+    """Runs in a network of its own, which must have gRPC's threads too."""
     namespaces.shell(None, ["ip link set lo up"])
     with store() as (member, callers):
         ask(member)

@@ -111,7 +111,7 @@ class Life:
         self.confirmed.batches += self.stores.seal_batches(3, self.ledger.read_controls().stamp)
 
     def archive(self) -> None:
-        """All that an api node does by itself to move records and to drop them."""
+        """Does all that an api node does by itself to move records and to drop them."""
         config, history = self.stores.config, self.stores.history()
         history.alert_reader.summarize(history.alert_state())
         try:

@@ -10,7 +10,7 @@ pytestmark = pytest.mark.cluster
 
 
 def without_store_2(stores) -> None:
-    """It is given up on store-0's machine, and the other two go on."""
+    """Gives store-2 up on store-0's machine, and lets the other two go on."""
     stores.supervisor.kill()
     stores.replace_disk("store-2", None)
     give_up(stores.config, "store-2")

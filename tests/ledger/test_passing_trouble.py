@@ -26,7 +26,7 @@ pytestmark = pytest.mark.cluster
 
 
 def test_stores_on_which_etcd_could_not_start_try_again(stores):
-    """Here its port is taken. A full disk or an unreadable certificate does the same."""
+    """Here etcd's port is taken. A full disk or an unreadable certificate does the same."""
     confirmed = stores.seal_batches(5)
     stores.supervisor.kill()
     with ExitStack() as stack:

@@ -27,7 +27,7 @@ def facts_in(ledger) -> list[dict[str, int]]:
     return [dict(zip(memory.names, memory.facts.tolist(), strict=True)) for memory in ledger.read_memories()]
 
 
-def test_it_is_written_only_with_a_view_that_is_not_refused(stores):
+def test_a_localizers_memory_is_written_only_with_a_view_that_is_not_refused(stores):
     old, new = stores.ledger, stores.connect()
     assert facts_in(new) == []
     seen = publish(old, record_of(0, 1)).revision
@@ -41,12 +41,12 @@ def test_it_is_written_only_with_a_view_that_is_not_refused(stores):
     assert facts_in(new) == [{"a": 0, "b": 1}]
 
 
-def test_it_is_not_written_with_every_view(stores):
+def test_a_localizers_memory_is_not_written_with_every_view(stores):
     publish(stores.ledger, record_of(0, 1), publish(stores.ledger, record_of(0, 1)).revision)
     assert stores.ledger.etcd.read(get(KEY))[0][0].version == 1
 
 
-def test_it_outlives_a_loss_of_writes_and_then_says_so(stores):
+def test_a_localizers_memory_outlives_a_loss_of_writes_and_then_says_so(stores):
     publish(stores.ledger, record_of(0, 1))
     note_loss(stores.ledger.etcd, LostWrites(text="restored"))
     assert [memory.is_outdated for memory in stores.ledger.read_memories()] == [True]

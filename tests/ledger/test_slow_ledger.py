@@ -47,14 +47,14 @@ def test_slow_stores_keep_their_connections(monkeypatch):
 
 
 def test_a_request_that_is_never_answered_is_still_sent_again_to_every_store(monkeypatch):
-    """As are those that a follower passed to a leader which was then paused."""
+    """Such are the requests that a follower passed to a leader which was then paused."""
     answering_after(monkeypatch, lambda number: 60 if number <= len(ADDRESSES) else ATTEMPT_S[0] / 10)
     assert status(Etcd(ADDRESSES, None)) in ADDRESSES
 
 
 @pytest.mark.parametrize("leader", ADDRESSES)
 def test_a_call_outlasts_an_election_that_takes_a_second_whichever_store_fell_silent(monkeypatch, leader):
-    """Until then a follower passes it to the old leader, and it is never answered."""
+    """Until the election a follower passes the call to the old leader, and it is never answered."""
     elected_at = time.monotonic() + 1.1
 
     def call(member: Member, method: str, request, timeout_s: float):

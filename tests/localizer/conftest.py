@@ -100,7 +100,7 @@ class Bench:
             self.send(routes, round(rate * ROUND_S / run), run, **kind)
 
     def rounds(self, seconds: float) -> Iterator[None]:
-        """After each, the mirrors report and the localizer makes a pass."""
+        """Yields for each round, after which the mirrors report and the localizer makes a pass."""
         for _ in range(round(seconds / ROUND_S)):
             self.now += ROUND_S
             yield
@@ -136,12 +136,12 @@ class Bench:
             self.watch.read("analyzer-0", evidence, self.now)
 
     def lose_unmarked(self, routes: list[list[str]], probes: int, **kind: object) -> None:
-        """All that the localizer hears of one is its marked repeat, which gets through."""
+        """Loses unmarked probes. All that the localizer hears of one is its marked repeat, which gets through."""
         if probes:
             self.send(routes, probes, 2, REPEAT, **kind)
 
     def unmarked(self, rate: float) -> np.ndarray:
-        """For `report_unmarked`: that many a second, by switch, way, class and size."""
+        """An argument for `report_unmarked`: that many a second, by switch, way, class and size."""
         return np.full((len(self.site.fabric), WAYS, self.site.classes, 2), rate, float)
 
     def report_unmarked(self, looped: np.ndarray, routed: np.ndarray, answering: float = 1.0) -> None:
@@ -156,7 +156,7 @@ class Bench:
         return max((share for glob, share in self.missing.items() if fnmatch(switch, glob)), default=0.0)
 
     def _trace(self, route: list[str], runs: int, run: int, large: bool, may_drop: bool) -> tuple[np.ndarray, ...]:
-        """By run and probe: its trace, and whether it was lost."""
+        """Each probe's trace and whether it was lost, by run and probe."""
         fabric, path = self.site.fabric, [self.number[name] for name in route if name != HOST]
         outward, traces = route.index(HOST) if HOST in route else len(path), np.zeros((runs, run), TRACE)
         traces["outward_hops"], traces["hops"], traces["path"], traces["nic"] = outward, len(path), NONE, NONE
@@ -206,7 +206,7 @@ class Bench:
         return [*samples_near(self.evidence.known, self.number[switch], logged, never)][-1]
 
     def verdict(self, switch: str, is_congestion: bool = False, since: int = 0) -> Proof | Wait:
-        """On the fault in it that fits best."""
+        """The check's verdict on the switch's fault that fits best."""
         rows, known = self.rows_near(switch, since), self.evidence.known
         weighing = best_weighing(known, self.number[switch], rows, is_congestion) if len(rows) else None
         return check(self.evidence, weighing, self.now) if weighing else Wait.losses

@@ -14,7 +14,7 @@ TOR, LEAF, SPINE = "tor-3-3", "leaf-3-0", "spine-0-0"
 
 
 def proved(bench, switch: str, routes: list[list[str]], rate: float, **how: object) -> Trial:
-    """Its fault has just ended."""
+    """A trial whose fault was proved, and has just ended."""
     trial = Trial(bench.number[switch], Stage.suspect, Aim(DOWN, 0), bench.now)
     bench.watch.trials.count_afresh(trial, bench.now)
     bench.drop(switch, rate, **how)
@@ -25,7 +25,7 @@ def proved(bench, switch: str, routes: list[list[str]], rate: float, **how: obje
 
 
 def is_ever_over(bench, trial: Trial, *streams: tuple[list[list[str]], int]) -> bool:
-    """In 55 s, with so many runs over each list of routes in each round."""
+    """Whether the fault is over within 55 s, with so many runs over each list of routes in each round."""
     for _ in bench.rounds(55):
         for routes, runs in streams:
             bench.send(routes, runs)
@@ -92,7 +92,7 @@ def test_a_clean_spell_goes_on_once_the_losses_that_ended_it_are_proved_a_neighb
 
 
 def test_a_link_that_was_long_clean_has_not_stood_as_its_switchs_only_fault(new_bench):
-    """Or loss on both of two links would be told as a second bad link."""
+    """Otherwise loss on both of two links would be told as a second bad link."""
     bench = new_bench(searching=True)
     trial = proved(bench, LEAF, bench.loopbacks(LEAF), 0.005, behind=SPINE)
     bench.probe(bench.loopbacks(LEAF), seconds=16, rate=400)
@@ -219,7 +219,7 @@ def test_a_neighbours_next_spell_puts_off_an_all_clear_only_until_its_deadline(n
     assert (trial.spell.seconds > 48) != is_back
 
 
-def test_nor_does_a_known_policer_that_is_overrun_for_a_moment_end_the_clean_spell_of_outages(new_bench):
+def test_a_known_policer_that_is_overrun_for_a_moment_does_not_end_the_clean_spell_of_outages(new_bench):
     bench = new_bench(searching=True, seed=1)
     routes, policers = bench.to_hosts(TOR) + bench.loopbacks(TOR), bench.evidence.policers
     trial = proved(bench, TOR, routes, 0.005, behind="leaf-*")
@@ -285,7 +285,7 @@ def test_a_policer_that_a_new_owner_meets_for_the_first_time_does_not_end_a_quie
     assert trial.spell.seconds > 12
 
 
-def test_nor_does_unproved_loss_on_one_link_hold_open_the_alert_for_a_fault_that_hit_them_all(new_bench):
+def test_unproved_loss_on_one_link_does_not_hold_open_the_alert_for_a_fault_that_hit_them_all(new_bench):
     """The spine eats what it loses, so the copies are those that the leaf's fault left."""
     bench = new_bench(searching=True)
     routes = bench.loopbacks(LEAF)
@@ -310,7 +310,7 @@ def test_one_stray_and_the_faults_old_losses_do_not_end_its_clean_spell(new_benc
     assert (trial.spell.seconds > 4) == (strays == 1)
 
 
-def test_nor_is_that_alert_resolved_while_its_other_links_still_lose(new_bench):
+def test_an_alert_is_not_resolved_while_its_switchs_other_links_still_lose(new_bench):
     bench = new_bench(searching=True)
     routes = bench.loopbacks(LEAF)
     trial = proved(bench, LEAF, routes + bench.loopbacks("leaf-*-0"), 0.005, ahead="spine-*")
@@ -382,7 +382,7 @@ def test_a_few_strays_while_little_is_sent_do_not_end_a_long_clean_spell_beside_
     assert trial.spell.seconds > 25
 
 
-def test_but_outages_that_take_routed_probes_again_end_it_beside_such_a_policer(new_bench):
+def test_outages_that_take_routed_probes_again_end_a_clean_spell_beside_a_policer(new_bench):
     bench = new_bench(searching=True)
     routes = bench.to_hosts(TOR) + bench.loopbacks(TOR)
     trial = proved(bench, TOR, routes, 0.005, behind="leaf-*")

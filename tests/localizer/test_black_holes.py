@@ -67,7 +67,7 @@ def test_the_flows_that_an_unknown_fault_loses_elsewhere_do_not_hide_one(repeats
     assert repeats.kind() == "blackhole"
 
 
-def test_nor_do_those_that_a_policer_takes_hide_a_loud_one(repeats) -> None:
+def test_flows_that_a_policer_takes_do_not_hide_a_loud_black_hole(repeats) -> None:
     repeats.proof.fault["rate"] = 0.2
     repeats.die_now_and_then(survivors=3)
     assert repeats.kind() == "blackhole"
@@ -79,7 +79,7 @@ def test_the_few_that_loud_random_loss_kills_by_chance_show_none(repeats) -> Non
     assert repeats.kind() == "loss"
 
 
-def test_nor_do_they_take_it_back(repeats) -> None:
+def test_many_repeats_that_survive_do_not_take_a_black_hole_back(repeats) -> None:
     repeats.die_now_and_then()
     assert repeats.kind() == "blackhole"
     repeats.survive(2000)
@@ -129,7 +129,7 @@ def test_repeats_that_a_hosts_policer_takes_in_part_say_nothing_of_its_tor(bench
     assert bench.evidence.flows.is_black_hole(fault, False, bench.now) == is_black_hole
 
 
-def test_nor_do_flows_that_a_shut_link_kills_further_on_with_copies_missing(repeats, bench) -> None:
+def test_flows_that_a_shut_link_kills_further_on_with_copies_missing_do_not_hide_a_black_hole(repeats, bench) -> None:
     repeats.die_now_and_then()
     graph, tor = bench.site.graph, bench.number["tor-1-0"]
     links, is_uplink = bench.evidence.links.table, (graph.owner == tor) & (graph.far_port != NONE)
@@ -151,7 +151,7 @@ def known_fault(bench, switch: str, rate: float, mode: int) -> np.void:
 
 
 def is_leaf_a_black_hole(bench, routes: list[list[str]]) -> bool:
-    """It loses 0.1% at random, and those flows are all sent again."""
+    """Whether a leaf that loses 0.1% at random, of flows that are all sent again, is called a black hole."""
     for _ in bench.rounds(1.5):
         bench.lose_unmarked(routes, 4)
     return bench.evidence.flows.is_black_hole(known_fault(bench, LEAF, 0.001, SHOWN), True, bench.now + 1.1)
@@ -166,7 +166,7 @@ def test_flows_that_were_bound_for_a_shut_link_show_no_black_hole_before_it(repe
     assert not is_leaf_a_black_hole(bench, bench.loopbacks(LEAF, "tor-1-0"))
 
 
-def test_nor_do_those_that_a_known_black_hole_eats_at_the_next_hop(repeats, bench) -> None:
+def test_flows_that_a_known_black_hole_eats_at_the_next_hop_show_none_before_it(repeats, bench) -> None:
     routes, theirs = bench.to_hosts(LEAF, "tor-1-0"), known_fault(bench, "tor-1-0", 0.001, EATEN)
     bench.drop("tor-1-0", 1, behind=LEAF, eats_copy=True)
     for _ in bench.rounds(2.5):
@@ -175,7 +175,7 @@ def test_nor_do_those_that_a_known_black_hole_eats_at_the_next_hop(repeats, benc
     assert not is_leaf_a_black_hole(bench, routes)
 
 
-def test_nor_do_replies_that_a_loud_border_takes_with_their_copies_missing(repeats, bench) -> None:
+def test_replies_that_a_loud_border_takes_with_their_copies_missing_show_no_black_hole_below(repeats, bench) -> None:
     known_fault(bench, "border-0", 1, SHOWN)
     bench.missing["spine-*"] = bench.missing["border-0"] = 1
     bench.drop("border-0", 1, behind="spine-*")
@@ -294,7 +294,7 @@ def test_outages_are_none_though_they_take_their_share_of_the_many_repeats_that_
     assert not bench.evidence.flows.is_black_hole(fault, True, bench.now)
 
 
-def test_nor_are_they_once_sprayed_runs_make_them_look_like_random_loss(repeats, bench) -> None:
+def test_outages_are_no_black_hole_once_sprayed_runs_make_them_look_like_random_loss(repeats, bench) -> None:
     fault = known_fault(bench, LEAF, 0.1, SHOWN)
     repeats.die_now_and_then(survivors=9)
     assert not any(bench.evidence.flows.is_black_hole(fault, by_runs, bench.now) for by_runs in (True, False))

@@ -60,7 +60,7 @@ def test_one_pods_suspects_do_not_keep_another_from_its_trial(new_bench):
 
 
 def test_one_racks_run_of_losses_is_not_taken_for_noise_at_the_borders(new_bench):
-    """There it would make every other rack's losses count for less."""
+    """Noise at the borders would make every other rack's losses count for less."""
     bench = new_bench(**LARGE)
     routes = bench.to_hosts(NEW)
     routed = np.full((len(bench.site.fabric) - bench.site.fabric.first_tor, bench.site.classes, 2), 200.0)
@@ -137,7 +137,7 @@ def test_a_mirrors_limit_is_what_got_through_as_it_was_met(bench):
 
 
 def followed(bench, name: str) -> Trial:
-    """As if its alert had been read from the ledger."""
+    """A trial that follows a fault, as if its alert had been read from the ledger."""
     fault = bench.evidence.known.faults[bench.number[name]].copy()
     fault["node"], fault["place"] = bench.number[name], bench.evidence.places.first[bench.number[name]]
     fault["port"], fault["traffic"], fault["rate"] = -1, -1, 0.001
@@ -169,7 +169,7 @@ def test_a_standby_keeps_the_clean_spell_unless_it_has_seen_the_fault(new_bench,
 
 
 def test_a_clean_spell_goes_on_under_a_new_topology(new_bench):
-    """Or the all-clear would come 30 s after the change, however long ago the fault had ended."""
+    """Otherwise the all-clear would come 30 s after the change, however long ago the fault had ended."""
     old, new = new_bench(searching=True, tors_per_pod=5), new_bench(searching=True, borders=3)
     trials = [followed(old, name) for name in (NEW, "tor-0-4")]  # the second is then taken out
     for trial in trials:

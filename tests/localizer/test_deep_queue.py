@@ -13,7 +13,8 @@ TOR = "tor-0-0"
 
 
 def is_named(bench, partly_lost: float) -> bool:
-    """By the last second alone, as just after its trial's count began again. Then chance spoils no run in part."""
+    """Whether the ToR is named by the last second alone, as just after its trial's count began again. Then chance
+    spoils no run in part."""
     bench.drop(TOR, 0.005, ahead="host", shape="whole")
     bench.drop(TOR, partly_lost, ahead="host")
     bench.probe(bench.to_hosts(TOR), 3, run=2)
@@ -53,7 +54,7 @@ def test_a_black_hole_of_routed_runs_must_be_told_from_one_as_an_outage_must(ben
     assert is_like_a_deep_queue(bench.evidence, weighing._replace(is_queueing=True), bench.now) == is_like
 
 
-def test_so_does_each_run_of_loopbacks_at_a_switch_that_makes_no_egress_copies(new_bench):
+def test_each_run_of_loopbacks_speaks_against_a_queue_at_a_switch_that_makes_no_egress_copies(new_bench):
     bench = new_bench(mirror_egress=False)
     for _ in bench.rounds(1):
         bench.drop(TOR, 1)

@@ -100,6 +100,6 @@ def test_the_fit_finds_the_likeliest_rate_and_its_odds(new_bench, flows, slot, a
     assert fault["rate"] == pytest.approx(rate, rel=0.02)
 
 
-def test_so_it_does_for_one_doubtful_loss_that_is_little_above_background(new_bench):
+def test_the_fit_finds_the_likeliest_rate_for_one_doubtful_loss_that_is_little_above_background(new_bench):
     flows = [Flow((0, 0), 0, 1561, 1, 0.5), Flow((0, 0), 0, 5009, 0, 1)]
     test_the_fit_finds_the_likeliest_rate_and_its_odds.hypothesis.inner_test(new_bench, flows, 0, (0, 0), False)

@@ -58,7 +58,7 @@ def first_healthy_s(reasons: list[Reason]) -> float:
 
 
 def is_cleared(bench, switch: str) -> bool:
-    """By the check alone, whatever else its coverage takes."""
+    """Whether the check clears the switch, whatever else its coverage takes."""
     return bool(bench.watch.bounds.is_bounded(bench.watch.bounds.odds()[0])[bench.number[switch]])
 
 
@@ -75,7 +75,7 @@ def test_after_a_start_healthy_takes_the_probes_that_the_promise_needs(bench, sw
 @pytest.mark.parametrize("idle_s", [0.125, 0.375, 1.125, 4.25, 4.375])
 @pytest.mark.parametrize("switch", [SPINE, TOR])
 def test_the_three_seconds_are_counted_from_the_first_probe(bench, switch, idle_s):
-    """Until then the mirrors copy what is left of earlier probes, and there is a view every half second."""
+    """Until the first probe the mirrors copy what is left of earlier ones, and there is a view every half second."""
     timeline, first_probe_at = Timeline(bench, 20), bench.now + idle_s
     while bench.now + ROUND_S < first_probe_at + SILENT_S:
         for _ in bench.rounds(ROUND_S):
@@ -107,7 +107,7 @@ def test_one_way_class_or_size_that_is_not_probed_keeps_it_partial(bench, switch
 
 
 @pytest.mark.parametrize(("way", "is_enough"), [(DOWN, False), (UP, False), (BOUNCE, True)])
-def test_its_ports_towards_the_probers_are_tested_both_in_and_out(bench, way, is_enough):
+def test_a_switchs_ports_towards_the_probers_are_tested_both_in_and_out(bench, way, is_enough):
     timeline = Timeline(bench, 4)
     timeline.looped[bench.number[SPINE], BOUNCE], timeline.looped[bench.number[SPINE], way] = 0, 10_000
     assert (timeline.run(5, SPINE)[-1] == Reason.watched) == is_enough
@@ -173,7 +173,7 @@ def test_a_known_fault_does_not_explain_more_than_it_loses(bench):
 
 @pytest.mark.parametrize("goes_on", [True, False])
 def test_a_known_fault_explains_losses_only_while_it_is_seen_to_go_on(bench, goes_on: bool):
-    """If it has ended, the ToR has lost them."""
+    """If the known fault has ended, the ToR has lost those probes."""
     timeline, leaf, reasons = Timeline(bench, 2), bench.number[LEAF], []
     timeline.run(10)
     bench.evidence.known.set(leaf, fault := whole_switch(bench, LEAF, 0.008))
@@ -186,7 +186,7 @@ def test_a_known_fault_explains_losses_only_while_it_is_seen_to_go_on(bench, goe
     assert (reasons[-1] == Reason.watched) == goes_on
 
 
-def test_nor_a_far_louder_loss_on_its_own_paths(bench):
+def test_a_known_fault_does_not_explain_a_far_louder_loss_on_its_own_paths(bench):
     timeline = Timeline(bench, 4)
     bench.evidence.known.set(bench.number[LEAF], whole_switch(bench, LEAF, PROMISED))
     lost = 10 * PROMISED * 2 * bench.site.rates.needed, bench.to_hosts(LEAF, TOR)
@@ -232,7 +232,7 @@ def test_marked_probes_that_leave_no_copies_do_not_overrule_unmarked_ones(bench)
 
 
 @pytest.mark.parametrize(("outages", "is_healthy"), [(range(20), False), ([12] * 20, True)], ids=["many", "one burst"])
-def test_nor_do_unmarked_probes_that_meet_no_outage_overrule_marked_ones_at_a_top_switch(bench, outages, is_healthy):
+def test_unmarked_probes_that_meet_no_outage_do_not_overrule_marked_ones_at_a_top_switch(bench, outages, is_healthy):
     """The marked ones lose 0.2% as they come from the prober, and no trial has yet weighed that."""
     timeline, routes = Timeline(bench, 2), bench.loopbacks("border-0")
     for turn in range(20):
@@ -288,7 +288,7 @@ def test_a_lossy_prober_does_not_explain_replies_that_no_switch_copied(bench):
 
 
 @pytest.mark.parametrize("gap", ["no probes", "no copies", "maintenance"])
-def test_after_a_long_gap_it_is_earned_again(bench, gap):
+def test_after_a_long_gap_healthy_is_earned_again(bench, gap):
     timeline = Timeline(bench, 4.1)
     timeline.run(15)
     bench.missing[TOR] = float(gap == "no copies")
@@ -316,7 +316,8 @@ def test_a_mirror_that_has_missed_most_of_a_few_copies_is_not_yet_taken_for_soun
 
 
 def mirror_reasons(bench, small_missing: float, large_missing: float) -> list[Reason]:
-    """For six seconds after a gap that met a trial. The census sends a few small probes, and a watch large ones."""
+    """The leaf's reasons for six seconds after a gap that met a trial. The census sends a few small probes, and a watch
+    large ones."""
     timeline, reasons = Timeline(bench, 4.1), []
     timeline.run(5, LEAF)
     bench.missing[LEAF] = 0.999
@@ -378,7 +379,7 @@ def test_a_second_such_look_soon_after_does(bench, between):
     assert reasons[-1] == Reason.mirror_lossy
 
 
-def test_so_does_one_in_the_next_view_however_late_that_is(bench):
+def test_a_second_look_that_misses_copies_makes_a_mirror_lossy_however_late_the_next_view_is(bench):
     timeline = Timeline(bench, 4.1)
     timeline.run(5)
     reason_after_a_look(timeline, 0.85)
@@ -474,7 +475,7 @@ def test_a_healthy_switchs_floor_is_above_what_it_loses(bench, loss):
 
 @pytest.mark.parametrize("seconds", [5, 20])
 def test_the_probes_that_count_are_those_of_the_promises_time(bench, seconds):
-    """At the rate that this promise needs. A fault that begins is overdue after that time."""
+    """The probes go at the rate that this promise needs. A fault that begins is overdue after that time."""
     promise = Promise(seconds=seconds)
     bench.site = Site.of(bench.site.fabric, promise, bench.site.probing, b"hand-built")
     bench.watch = Watch(bench.site, bench.now)
@@ -496,7 +497,7 @@ def test_a_fault_that_is_proved_takes_back_the_losses_that_came_after_the_first_
     assert is_cleared(bench, TOR)
 
 
-def test_so_does_one_that_is_proved_just_as_a_link_stops_being_troubled(bench):
+def test_a_fault_that_is_proved_just_as_a_link_stops_being_troubled_takes_back_its_losses(bench):
     bench.evidence.review = lambda now: None
     bench.evidence.links.troubled = np.zeros(1, np.int64)
     (timeline := Timeline(bench, 4)).run(10)

@@ -14,7 +14,7 @@ from hopsight.topology.graph import DOWN, UP, UPPER, port_towards
 TOR = "tor-1-1"
 
 
-def test_they_are_of_different_moments(bench):
+def test_listed_probes_are_of_different_moments(bench):
     bench.drop(TOR, 0.001, ahead="leaf-*")
     bench.probe(bench.to_hosts(TOR) * 4 + bench.loopbacks("tor-1-*"), seconds=1.5, rate=60_000)
     times = bench.verdict(TOR).rows["at"]
@@ -84,7 +84,7 @@ def test_one_whose_own_copies_between_were_lost_is_listed_only_as_where_its_copi
     assert "where its mirror copies stop" in said and "a later switch" in said
 
 
-def test_those_lost_towards_a_neighbour_that_loses_on_its_other_links_too_come_last(new_bench) -> None:
+def test_probes_lost_towards_a_neighbour_that_loses_on_its_other_links_too_are_listed_last(new_bench) -> None:
     """What that spine drops with its copies leaves the same trace as what the border drops on its way there."""
     for seed in range(5):
         bench = new_bench(seed=seed)

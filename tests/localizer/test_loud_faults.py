@@ -50,7 +50,8 @@ def test_a_switch_that_eats_most_packets_is_not_taken_for_a_fault_on_each_link(b
 
 
 def test_a_black_hole_on_the_way_into_a_tor_is_not_taken_for_a_fault_on_each_link(new_bench):
-    """It takes routed runs whole. Of loopbacks, each with a flow of its own, chance takes the last or several."""
+    """The black hole takes routed runs whole. Of loopbacks, each with a flow of its own, chance takes the last or
+    several."""
     for seed in range(3):
         bench = new_bench(seed=seed)
         for _ in bench.rounds(2):
@@ -146,7 +147,7 @@ def test_loopbacks_still_test_the_uplinks_of_a_tor_whose_queues_to_its_hosts_are
 
 
 def test_a_probers_link_is_taken_to_carry_what_its_far_end_sent_over_it(new_bench):
-    """Or, probed harder than the prober's others, it would seem to lose more than all, and beat the border."""
+    """Otherwise a link probed harder than the prober's others would seem to lose most, and beat the border."""
     bench = new_bench(borders=4, mirror_egress=False)
     bench.drop("border-1", 0.05, ahead="prober-0")
     bench.probe(bench.loopbacks("border-1") * 20 + bench.loopbacks(), seconds=1)
@@ -182,7 +183,8 @@ def test_two_lossy_links_into_one_tor_are_named(new_bench):
 
 @pytest.mark.parametrize(("behind", "peer"), [(LEAF, LEAF), ("leaf-*", None)])
 def test_loopbacks_that_are_not_yet_weighed_do_not_turn_a_dead_link_into_the_whole_tor(bench, behind, peer):
-    """They die in the ToR, so its uplink may be shut, until that passes another. Their crossings count at once."""
+    """The loopbacks die in the ToR, so its uplink may be shut, until that passes another. Their crossings count at
+    once."""
     bench.drop(TOR, 1 if peer else 0.5, behind=behind, shape="whole")
     for _ in bench.rounds(2):
         bench.send(bench.to_hosts(TOR), 40, run=2)

@@ -30,7 +30,7 @@ def port_of(bench, switch: str, peer: str) -> int:
 
 
 def set_state(bench, switch: str, peer: str, state: State) -> None:
-    """As `Links` would, once loopbacks have died on that link for a while."""
+    """Sets a link's state as `Links` would, once loopbacks have died on it for a while."""
     link = bench.evidence.links.table[port := port_of(bench, switch, peer)]
     link["state"], link["deaths"], link["blocked_at"] = state, 100, bench.now
     link["dead_at"] = bench.now * (state == State.dead)
@@ -38,7 +38,7 @@ def set_state(bench, switch: str, peer: str, state: State) -> None:
 
 
 def is_proved(bench, switch: str, place: int, **fields: int) -> bool:
-    """If that fault were given all the losses that it could have had."""
+    """Whether that fault would be proved if it were given all the losses that it could have had."""
     fault = np.zeros(1, FAULT)[0]
     for name, value in ({"node": bench.number[switch], "place": place, "port": NONE, "traffic": ANY} | fields).items():
         fault[name] = value
@@ -156,7 +156,7 @@ def test_a_link_that_routing_goes_round_one_way_is_not_dead_the_other_way_beside
     assert is_proved(bench, SPINE, place, slot=BY_PORT + ENTERING, port=port, mode=EATEN) == is_named
 
 
-def test_nor_is_it_named_for_its_old_losses_once_it_has_come_to_read_as_shut(new_bench, monkeypatch):
+def test_a_link_is_not_named_for_its_old_losses_once_it_has_come_to_read_as_shut(new_bench, monkeypatch):
     bench = new_bench(spine_chips=1)
     monkeypatch.setattr(policed, "is_like_a_policer", lambda _: False)  # as when routed probes die on the other link
     bench.drop("border-0", 1, ahead=SPINE)
@@ -173,7 +173,7 @@ def test_nor_is_it_named_for_its_old_losses_once_it_has_come_to_read_as_shut(new
 
 
 def test_a_switch_that_passes_nothing_takes_all_routed_probes_whatever_its_rate_reads(bench):
-    """Or those that it takes would make a shut link beside it read as dead."""
+    """Otherwise the probes that it takes would make a shut link beside it read as dead."""
     bench.probe(bench.loopbacks(), 1, run=2)
     bench.drop(SPINE, 1, eats_copy=True)
     bench.probe(bench.loopbacks(), 1, run=2)
@@ -186,7 +186,7 @@ def test_a_switch_that_passes_nothing_takes_all_routed_probes_whatever_its_rate_
 
 @pytest.mark.parametrize(("way", "is_named"), [(ACROSS, False), (DOWN, True)])
 def test_replies_for_a_spine_that_eats_what_comes_from_below_are_not_the_leafs(bench, monkeypatch, way, is_named):
-    """Its trial sent only east-west loopbacks, so its fault is known for that way alone."""
+    """The spine's trial sent only east-west loopbacks, so its fault is known for that way alone."""
     monkeypatch.setattr(located, "_went_to_one", lambda *_: False)  # as when it has eaten far more runs whole
     bench.drop(SPINE, 0.01, behind=LEAF, eats_copy=True)
     bench.probe(bench.to_hosts(TOR, SPINE), 2)
@@ -248,7 +248,7 @@ def test_a_link_whose_losses_are_put_on_a_loud_switch_does_not_clear_its_other_e
 
 @pytest.mark.parametrize("is_its_own", [True, False])
 def test_losses_that_lack_an_egress_copy_by_chance_do_not_put_a_leafs_fault_on_one_spine(bench, is_its_own):
-    """They are the surest to be the spine's, and may be the only sure ones."""
+    """Such losses are the surest to be the spine's, and may be the only sure ones."""
     bench.missing[SPINE] = 0.1
     if is_its_own:
         bench.drop(SPINE, 0.002, ahead=LEAF)

@@ -38,7 +38,7 @@ def place_at_hop(places, node, way, port, slot):
 
 
 def every_fault(bench, node: int) -> Iterator[np.void]:
-    """At every place in the switch, of every sort, and with a rate that is far too low or far too high."""
+    """Faults at every place in the switch, of every sort, and with a rate that is far too low or far too high."""
     graph, places = bench.site.graph, {}
     for slot, way, port in product(range(BY_LAYER), range(WAYS), ports_of(graph, node)):
         if side_of(graph, port) == (way & 1 if slot & 1 else way >> 1):

@@ -26,12 +26,12 @@ def config(tmp_path: Path) -> Config:
 
 
 @pytest.mark.parametrize(("cores", "wanted"), [(16, 3), (4, 2), (1, 1)])
-def test_it_runs_what_the_fabric_needs_and_its_cores_allow(config, monkeypatch, cores, wanted):
+def test_a_machine_runs_the_localizers_that_the_fabric_needs_and_its_cores_allow(config, monkeypatch, cores, wanted):
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(cores))
     assert processes(config, "analyzer-0") == wanted
 
 
-def test_it_opens_no_port_beside_a_list_or_behind_a_mapping(config, monkeypatch):
+def test_a_machine_opens_no_port_beside_a_list_or_behind_a_mapping(config, monkeypatch):
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(16))
     analyzer = config.analyzers["analyzer-0"]
     analyzer.localizer.advertise = "192.0.2.1:30000"

@@ -12,7 +12,7 @@ LEAF = "leaf-0-0"
 
 
 def flicker(bench, seconds: int) -> None:
-    """It ends in a gap."""
+    """Makes the mirror flicker, and ends in a gap."""
     for _ in range(seconds):
         for missing, lasts in ((0, 0.25), (1, 0.75)):
             bench.missing[LEAF] = missing
@@ -65,7 +65,7 @@ def test_what_a_switch_eats_with_the_copy_does_not_read_higher_for_its_gaps(benc
 
 
 def test_a_large_fleets_trial_begins_again_after_a_gap_whose_looks_all_came_at_once(new_bench):
-    """As when an analyzer is cut off, and the others wait a second for its copies."""
+    """That happens when an analyzer is cut off, and the others wait a second for its copies."""
     bench, tor = new_bench(searching=True, pods=26, tors_per_pod=40), "tor-3-3"
     bench.probe(routes := bench.to_hosts(tor)[:8], 0.25, 4000)
     bench.drop(tor, 0.001, behind="leaf-*")

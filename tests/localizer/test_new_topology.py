@@ -67,8 +67,8 @@ def test_an_open_alert_is_followed_at_the_same_part(new_bench, switch, how):
     ],
     ids=["a link down", "large packets on a link up", "a link in", "one side"],
 )
-def test_so_is_one_from_before_the_upgrade(bench, switch, said, ways, stage, slot):
-    """Its signature has only whether copies were shown, the ways through the switch, and the stage."""
+def test_an_alert_from_before_the_upgrade_is_followed_at_the_same_part(bench, switch, said, ways, stage, slot):
+    """The old signature has only whether copies were shown, the ways through the switch, and the stage."""
     graph, node = bench.evidence.site.graph, bench.number[switch]
     event = AlertEvent(switch=switch, seq=1, state="firing", kind="loss", at=0, signature=[1, ways, stage], **said)
     fault, aim = Events(bench.evidence).read_signature(node, event)
@@ -100,7 +100,7 @@ def test_the_whole_switch_is_followed_once_the_link_has_left_the_topology(new_be
     assert (event.peer, fault["port"], fault["place"]) == ("tor-1-3", NONE, new.evidence.places.first[node])
 
 
-def test_its_end_then_says_so_and_a_link_whose_far_end_was_renamed_is_found_by_its_interface(bench, request):
+def test_an_alerts_end_says_that_its_link_has_gone_and_a_renamed_link_is_found_by_its_interface(bench, request):
     names = bench.evidence.site.fabric.port_name
     request.addfinalizer(partial(names.__setitem__, slice(None), list(names)))  # all benches share the fabric
     names[:] = [f"Ethernet{port}" for port in range(len(names))]
@@ -150,7 +150,7 @@ def test_a_dead_switch_can_still_be_named_and_one_that_was_never_heard_cannot(ne
     assert could_be_named.tolist() == [True, False]
 
 
-def test_so_can_one_that_dies_while_all_nodes_are_stopped_for_the_change(new_bench):
+def test_a_switch_that_dies_while_all_nodes_are_stopped_for_the_change_can_still_be_named(new_bench):
     old, new = new_bench(), new_bench(hosts_per_tor=5)
     old.missing["tor-1-3"] = 1
     old.probe(old.loopbacks(), seconds=1)

@@ -7,7 +7,9 @@ from hopsight.localizer.inference.other_tops import are_lost_at_every_top
 
 
 @pytest.mark.parametrize(("at_the_other", "are_the_probers"), [(0, False), (0.0002, False), (0.002, True)])
-def test_its_losses_count_only_if_another_top_switch_loses_far_less(bench, at_the_other, are_the_probers) -> None:
+def test_a_top_switchs_losses_count_only_if_another_top_switch_loses_far_less(
+    bench, at_the_other, are_the_probers
+) -> None:
     """By chance one link of a lossy prober can lose so much more than the other that it beats the prober as a rival."""
     bench.drop("border-0", 0.004, behind="prober-*", eats_copy=True)
     bench.drop("border-1", at_the_other, behind="prober-*", eats_copy=True)

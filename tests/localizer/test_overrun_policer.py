@@ -29,7 +29,7 @@ def overrun(bench, copied: float, strays: float) -> None:
 
 
 @pytest.mark.parametrize(("copied", "strays"), [(0.5, 0.05), (0.5, 0.3), (1, 0.3)])
-def test_its_switch_is_not_named(new_bench, copied, strays):
+def test_a_switch_with_an_overrun_policer_is_not_named(new_bench, copied, strays):
     overrun(bench := new_bench(leaves_per_pod=8), copied, strays)
     assert not bench.named()
 

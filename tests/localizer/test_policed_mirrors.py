@@ -102,8 +102,8 @@ def test_repeats_are_cut_only_if_they_help_to_overrun_a_mirror(bench, probes, lo
 
 
 @pytest.mark.parametrize(("repeated", "are_few"), [(0, False), (150, True)])
-def test_nor_for_a_loud_loss_of_which_few_are_being_repeated(new_bench, repeated, are_few):
-    """Such as that of one link, or one that is misread while an analyzer is away."""
+def test_repeats_are_not_cut_for_a_loud_loss_of_which_few_are_being_repeated(new_bench, repeated, are_few):
+    """An example is one link's loss, or one that is misread while an analyzer is away."""
     bench = new_bench(searching=True)
     node, bench.missing[LEAF] = police(bench, LEAF, 17_000), 0.6
     bench.watch.trials.count_afresh(Trial(node, Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)

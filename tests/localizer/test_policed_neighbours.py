@@ -22,7 +22,7 @@ def pod(new_bench):
     return bench
 
 
-def test_their_leaf_is_not_named(pod):
+def test_the_leaf_above_policed_tors_is_not_named(pod):
     """The trial's own loopbacks overrun them, and those by the other leaf come when there is room."""
     looped, beside, routed = pod.loopbacks(LEAF), pod.loopbacks("leaf-0-1"), pod.to_hosts(LEAF)
     for _ in pod.rounds(3):
@@ -34,7 +34,7 @@ def test_their_leaf_is_not_named(pod):
     assert not pod.named()
 
 
-def test_its_own_outages_are_since_they_take_routed_probes_too(pod):
+def test_a_leafs_own_outages_are_proved_since_they_take_routed_probes_too(pod):
     looped, routed = pod.loopbacks(LEAF), pod.to_hosts(LEAF)
     pod.drop(LEAF, 0.005, shape="whole")
     for _ in pod.rounds(3):

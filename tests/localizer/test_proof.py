@@ -74,7 +74,7 @@ def test_a_link_is_not_named_while_the_switchs_other_links_are_untried(bench):
 
 
 def test_a_link_to_a_switch_with_chips_is_named_from_that_end(bench):
-    """It may be the first sign of a bad chip."""
+    """The link may be the first sign of a bad chip."""
     bench.drop(LEAF, 0.01, behind=SPINE, eats_copy=True)
     bench.probe(bench.to_hosts("spine-0-*") + bench.loopbacks("spine-0-*"), rate=96_000)
     assert bench.verdict(LEAF) is Wait.far_end
@@ -226,7 +226,7 @@ def test_a_link_that_kills_loopbacks_is_a_fault_only_if_routed_probes_die_there_
 
 
 def check_if_the_weighing_errs(bench, switch: str) -> Proof | Wait:
-    """As if every loss that the whole switch could have had were surely its own, and no rival came close."""
+    """The verdict if every loss that the whole switch could have had were surely its own, and no rival came close."""
     known, node, fault = bench.evidence.known, bench.number[switch], np.zeros(1, FAULT)[0]
     fault["node"], fault["place"], fault["port"], fault["traffic"] = node, known.places.first[node], NONE, ANY
     weighing = weigh(known, fault, bench.rows_near(switch))
@@ -261,7 +261,7 @@ def test_one_event_never_convicts(bench, run):
 
 
 @pytest.mark.parametrize("losses", range(1, LEAST_EVENTS))
-def test_nor_do_a_few_though_nothing_else_was_sent(bench, losses):
+def test_a_few_losses_do_not_convict_though_nothing_else_was_sent(bench, losses):
     bench.drop(SPINE, 1, ahead="leaf-*")
     for route in bench.to_hosts(SPINE)[::5][:losses]:
         for _ in bench.rounds(0.375):

@@ -93,7 +93,7 @@ def test_an_alerts_clean_spell_outlives_a_restart_and_a_pause_but_does_not_grow_
 
 
 def test_one_that_reaches_no_prober_does_not_soon_replace_a_view_that_has_one():
-    """As with a wrong secret, while the localizer in charge is held up for two seconds."""
+    """That happens with a wrong secret, while the localizer in charge is held up for two seconds."""
     agenda = Agenda(100)
     ledger, node = MemoryLedger(agenda, lambda at, seal: None), SimulatedNode(agenda, {}, LOCALIZER, "a")
     ledger_client = SimulatedLedgerClient(agenda, ledger, node, Random(0))

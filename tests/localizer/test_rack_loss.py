@@ -20,7 +20,9 @@ TOR, RATE = "tor-0-0", 16_000
     [(5, 0.001, 0, True), (3, 0.001, 0, False), (9, 0.0002, 0, False), (9, 0.001, 0.001, False)],
     ids=["it loses as much", "too few marked losses", "it loses what never pages", "its hosts lose too"],
 )
-def test_they_do_only_if_they_are_many_and_the_tors(new_bench, marked_odds, rack_loss, by_hosts, is_critical) -> None:
+def test_unmarked_losses_make_a_page_only_if_they_are_many_and_the_tors(
+    new_bench, marked_odds, rack_loss, by_hosts, is_critical
+) -> None:
     bench = new_bench()
     evidence, tor, routes, began_at = bench.evidence, bench.number[TOR], bench.to_hosts(TOR), bench.now
     routed = np.zeros((len(bench.site.fabric) - bench.site.fabric.first_tor, bench.site.classes, 2))

@@ -17,7 +17,7 @@ def told(bench, switch: str) -> Loss:
 
 
 def read(bench, switch: str, proved: float) -> Loss:
-    """From the table of a fault of the whole switch."""
+    """The rate from the table of a fault of the whole switch."""
     part = Part(kind="loss", loss=Loss.measured(9, 9 / proved))
     fault, _ = Events(bench.evidence).read_signature(bench.number[switch], part)
     return Findings(bench.evidence, fault, bench.now).rate.loss
@@ -36,7 +36,7 @@ def test_the_interval_allows_for_the_last_probes_of_runs(bench):
     assert loss.low < 0.02 < loss.high < 0.03
 
 
-def test_so_does_the_estimate(bench):
+def test_the_estimate_allows_for_the_last_probes_of_runs(bench):
     loss = with_short_runs(bench)
     assert loss.estimate == pytest.approx(0.02, rel=0.25)
     assert loss.lost / loss.of == pytest.approx(loss.estimate, rel=0.01)
@@ -50,7 +50,7 @@ def test_the_interval_allows_for_a_count_that_began_before_the_fault(bench):
     assert loss.low < 0.005 < loss.high < 0.01
 
 
-def test_also_when_the_fault_is_very_young_and_a_stray_loss_came_long_before(bench):
+def test_the_interval_holds_the_rate_of_a_very_young_fault_when_a_stray_loss_came_long_before(bench):
     for rate, seconds in ((2e-5, 2), (0.001, 0.625)):
         bench.drop(SPINE, rate, behind="border-*")
         bench.probe(bench.loopbacks("spine-0-*"), seconds, rate=96_000)
@@ -67,7 +67,7 @@ def test_a_lower_rate_that_may_be_chance_keeps_the_rate_of_both_counts_in_its_in
     assert loss.low < 0.00086 < loss.high < 0.0014 * 1.2
 
 
-def test_it_is_no_wider_than_chance_makes_it_where_every_loss_was_weighed(bench):
+def test_the_interval_is_no_wider_than_chance_makes_it_where_every_loss_was_weighed(bench):
     bench.drop(SPINE, 0.005, behind="border-*")
     bench.probe(bench.loopbacks("spine-0-*"))
     loss = told(bench, SPINE)
@@ -89,7 +89,7 @@ def test_probes_that_were_counted_while_the_copies_before_the_fault_were_lost_do
     assert loss.estimate == pytest.approx(is_dropped.mean(), rel=0.05) and loss.low < is_dropped.mean() < loss.high
 
 
-def test_nor_does_a_gap_that_is_over_keep_later_probes_from_being_counted(bench):
+def test_a_gap_in_the_copies_that_is_over_does_not_keep_later_probes_from_being_counted(bench):
     """Only loopbacks measure a leaf's mirror, and no large one has passed it since the gap."""
     bench.probe(bench.loopbacks("tor-3-3"), 0.5, large=True)
     bench.missing = {"leaf-*": 1.0}

@@ -13,7 +13,9 @@ LEAF = "leaf-1-1"
 
 
 @pytest.mark.parametrize("large_missed", [0, -0.33])
-def test_that_is_so_though_a_policer_was_taking_more_small_copies_when_it_was_proved(bench, large_missed) -> None:
+def test_large_probes_retest_a_fault_though_a_policer_took_more_small_copies_when_it_was_proved(
+    bench, large_missed
+) -> None:
     fault = on_whole(bench.evidence.places, new_fault(bench.number[LEAF], rate=0.001))
     followed = Followed(fault, Aim(DOWN, LARGE | PINNED), large_missed=large_missed)
     followed.spell.seconds = 10

@@ -35,7 +35,7 @@ def test_a_queue_that_drops_everything_is_not_ruled_out_for_outages(bench, monke
     assert "unless one drops everything" in ruled_out(bench)["Full queues"]
 
 
-def test_nor_is_a_queue_that_is_always_full_and_delays_nothing(bench) -> None:
+def test_a_queue_that_is_always_full_and_delays_nothing_is_not_ruled_out(bench) -> None:
     bench.drop("tor-1-1", 0.03, ahead="host")
     bench.probe(bench.to_hosts("tor-1-1"))
     assert "always full" in ruled_out(bench)["Full queues"]

@@ -20,7 +20,7 @@ Loss = Callable[[list[str]], float]  # the share of the probes on a route that a
 
 
 def sighted(bench, turning_at: list[str], loss: Loss, clustered: float = 0, seed: int = 0) -> dict[str, Sighting]:
-    """After 3 s of loopbacks to each of those switches. So many of the runs that lose are `clustered`."""
+    """The sightings after 3 s of loopbacks to each of those switches. So many of the runs that lose are `clustered`."""
     random, names = np.random.default_rng(seed), bench.site.fabric.names
     for step in range(6):
         rows = [segment(SWITCHES, bench.number[name], 300, visits=1, key=step * 999) for name in turning_at]

@@ -12,7 +12,7 @@ LEAF = "leaf-0-0"
 
 
 def chosen(site: Site, *lost: tuple[str, str, str], tried: str = LEAF) -> list[tuple[str, str, str]]:
-    """Of flows that were lost by those spines, leaves and ToRs, each to another NIC: those that try one switch."""
+    """The flows that try one switch, of those that were lost by these spines, leaves and ToRs, each to another NIC."""
     number, traced, losses = site.fabric.number, TracedFlows(site), np.zeros(len(lost), LOSS)
     losses["flags"], losses["hops"], losses["outward_hops"], losses["nic"] = UNMARKED, 8, 4, range(len(lost))
     for loss, names in zip(losses, lost, strict=True):

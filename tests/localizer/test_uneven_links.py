@@ -6,7 +6,7 @@ TOR, LEAF = "tor-0-0", "leaf-0-0"
 
 
 @pytest.mark.parametrize(("shape", "is_busy"), [({}, False), ({"pods": 5, "tors_per_pod": 40}, True)])
-def test_it_is_found_however_busy_the_probers_are(new_bench, shape, is_busy):
+def test_an_uneven_link_is_found_however_busy_the_probers_are(new_bench, shape, is_busy):
     bench = new_bench(**shape)
     assert bench.site.rates.is_busy == is_busy
     for number, _ in enumerate(bench.rounds(6)):

@@ -111,7 +111,7 @@ class Server:
         self.process = None
 
     def stop(self) -> None:
-        """As a service manager does, which lets an Alertmanager save its log of the notifications that it has sent."""
+        """Stops the server as a service manager does, which lets an Alertmanager save its log of notifications."""
         self.process.send(signal.SIGTERM)
         for _ in range(600):
             if self._log.with_name("nflog").exists():
@@ -145,7 +145,8 @@ class Tools:
         return Receiver(self._port(), self._stack)
 
     def alertmanager(self, pager: Receiver, released: bool = False) -> Server:
-        """With the shipped routes, or those that were `released` with 0.2.0, which do not group by `alert_seq`."""
+        """An Alertmanager with the shipped routes, or those `released` with 0.2.0, which do not group by
+        `alert_seq`."""
         settings = (SHIPPED / "alertmanager.yml").read_text().replace("http://pager.example", pager.url)
         settings = settings.replace(" alert_seq,", "") if released else settings
         return self._serve("prometheus-alertmanager", settings, "--storage.path", "--cluster.listen-address=")
@@ -161,7 +162,7 @@ class Tools:
         return self._serve("prometheus", yaml.safe_dump(settings), "--storage.tsdb.path")
 
     def plain_prometheus(self, apis: list[str], exporter: str) -> Server:
-        """For api nodes without TLS or tokens, and the lab's switches."""
+        """A Prometheus for api nodes without TLS or tokens, and for the lab's switches."""
         shipped = yaml.safe_load((SHIPPED / "prometheus.yml").read_text())["scrape_configs"]
         jobs = [(job["job_name"], job.get("metrics_path", "/metrics"), apis) for job in shipped]
         jobs = [

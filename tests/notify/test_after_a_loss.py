@@ -222,7 +222,7 @@ def has_failed_to_send(address: str) -> bool:
     return any('receiver="hook"' in line and '"failed"' in line and float(line.split()[-1]) for line in lines)
 
 
-def test_such_a_receiver_is_not_said_to_be_failing_afterwards(site, until):
+def test_a_receiver_that_knows_only_alerts_is_not_said_to_be_failing_after_an_outage(site, until):
     site.receiver.rejects, site.receiver.rejects_with = b'"type": "ledger.', 404
     site.cluster.nodes.kill(*site.config.stores)
     site.start()

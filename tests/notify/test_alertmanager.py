@@ -137,7 +137,7 @@ def test_a_pause_is_a_warning_that_neither_pages_nor_ends_a_page(desk, client, t
     desk.until(lambda: not peer.alerts("HopsightBlind"))
 
 
-def test_without_a_quorum_it_pages_too(desk, tools, notify):
+def test_without_a_quorum_blindness_pages(desk, tools, notify):
     pager = tools.receiver()
     notify(alertmanagers={"a": {"url": tools.alertmanager(pager).url}})
     desk.etcd.send(signal.SIGSTOP)

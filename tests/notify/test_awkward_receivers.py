@@ -29,7 +29,8 @@ def names_of(events: list[AlertEvent]) -> set[str]:
 
 
 class Run:
-    """It is the notifier's clock, ledger and receiver. `answer` gives the status for an event, and may `wait`."""
+    """A stand-in for the notifier's clock, ledger and receiver. `answer` gives the status for an event, and may
+    `wait`."""
 
     def __init__(self, notifier: Callable, events: list[tuple], answer: Callable, until: float, losses: list[bool]):
         self._generations = [SimpleNamespace(id=1, alerts=0, lost=lost) for lost in losses]
@@ -166,7 +167,8 @@ def test_a_receiver_whose_two_backends_come_back_one_by_one_gets_everything(run,
 
 
 def down_until(back_at: float, knows_repeats: bool = False) -> Callable[[Run, str], int]:
-    """From second 4, with slow 500s. One that `knows_repeats` answers those without its backend."""
+    """A receiver that is down from second 4, with slow 500s. One that `knows_repeats` answers those without its
+    backend."""
 
     def answer(world: Run, event: str) -> int:
         is_down = 4 < world.now < back_at and not (knows_repeats and event in world.accepted)
@@ -186,7 +188,7 @@ def test_one_that_is_down_for_over_ten_minutes_gets_every_event_in_order(run, ev
         assert list(run(events, down_until(back_at), until=800).accepted) == names(events)
 
 
-def test_so_does_one_that_is_down_for_over_a_day_and_over_a_hundred_alerts(run):
+def test_a_receiver_that_is_down_for_over_a_day_and_a_hundred_alerts_gets_every_event_in_order(run):
     events = [(5 + n, f"tor-{n // 2}", "resolved" if n % 2 else "firing") for n in range(240)]
     world = run(events, down_until(88_000), until=88_200)
     assert sorted(world.accepted, key=lambda name: int(name.split()[0][4:])) == names(events)
@@ -206,7 +208,7 @@ def test_no_event_is_lost_as_the_receiver_comes_back(run, events, knows_repeats)
 
 
 @NEVER_SURE
-def test_nor_does_it_come_late(run, events, knows_repeats):
+def test_no_event_comes_late_as_the_receiver_comes_back(run, events, knows_repeats):
     for back_at in range(30, 200):
         assert list(run(events, down_until(back_at, knows_repeats), until=300).accepted) == names(events)
 
@@ -252,7 +254,7 @@ def test_a_receiver_that_is_up_for_one_request_between_two_outages_loses_nothing
 
 @pytest.mark.parametrize("status", [404, 500])
 @pytest.mark.parametrize("lost", [False, True])
-def test_nor_does_it_lose_news_of_the_ledger(run, lost, status):
+def test_a_receiver_that_is_up_for_one_request_between_two_outages_loses_no_news_of_the_ledger(run, lost, status):
     def answer(world: Run, event: str) -> int:
         return 204 if world.now > 900 or (event == "a firing" and not world.accepted) else status
 
@@ -261,7 +263,7 @@ def test_nor_does_it_lose_news_of_the_ledger(run, lost, status):
 
 @pytest.mark.parametrize("knows_repeats", [False, True])
 def test_a_receiver_that_comes_and_goes_gets_every_event_and_is_left_with_just_the_open_alerts(run, knows_repeats):
-    """Even if it drops repeats by their ID, and does not look at `seq`."""
+    """That holds even if the receiver drops repeats by their ID, and does not look at `seq`."""
     for seed in range(60):
         draw, states = random.Random(seed), ("firing", "acknowledged", "updated", "resolved")
         events = [(draw.uniform(5, 400), f"tor-{n}") for n in range(3) for _ in range(3 + n % 2)]
@@ -338,7 +340,7 @@ def failing_on(unwanted: str, status: object, took_s: float) -> Callable[[Run, s
 
 @pytest.mark.parametrize(("lost", "by_s"), [(False, 6), (True, 40)])
 @pytest.mark.parametrize("way", [*WAYS_TO_FAIL, 401, 429, 503])
-def test_however_it_fails_on_news_of_the_ledger_it_gets_every_alert(run, way, lost, by_s):
+def test_however_a_receiver_fails_on_news_of_the_ledger_it_gets_every_alert(run, way, lost, by_s):
     answer = failing_on("ledger news", *WAYS_TO_FAIL.get(way, (way, 0)))
     world = run([*ONE_ALERT, (150, "c", "firing")], answer, lost=lost, recovered=True)
     assert list(world.accepted) == [*names(ONE_ALERT), "c firing"] and not world.notifier.trouble
@@ -346,7 +348,7 @@ def test_however_it_fails_on_news_of_the_ledger_it_gets_every_alert(run, way, lo
 
 
 @pytest.mark.parametrize("way", WAYS_TO_FAIL)
-def test_however_it_fails_while_it_is_down_it_gets_every_event_in_order(run, way):
+def test_however_a_receiver_fails_while_it_is_down_it_gets_every_event_in_order(run, way):
     status, took_s = WAYS_TO_FAIL[way]
     for back_at in range(30, 900, 29):
 

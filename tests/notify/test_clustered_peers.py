@@ -67,7 +67,7 @@ def test_a_page_does_not_come_again_after_its_all_clear(desk, tools, notify):
 
 
 @pytest.mark.cluster
-def test_nor_if_every_api_node_stops_before_the_first_peer_has_its_end(desk, tools, notify):
+def test_a_page_does_not_come_again_if_every_api_node_stops_before_the_first_peer_has_its_end(desk, tools, notify):
     pager, peers = page_and_resolve(desk, tools, notify)
     desk.until(lambda: all_know_that_it_is_over(peers), PEER_TIMEOUT_S / 2)
     desk.supervisor.kill("api-0", "api-1")
@@ -77,7 +77,7 @@ def test_nor_if_every_api_node_stops_before_the_first_peer_has_its_end(desk, too
 
 
 @pytest.mark.cluster
-def test_nor_if_the_api_nodes_come_back_to_find_it_over_and_another_alert_open(desk, tools, notify):
+def test_a_page_does_not_come_again_if_the_api_nodes_return_to_find_it_over_and_another_alert_open(desk, tools, notify):
     pager, _ = page(desk, tools, notify)
     time.sleep(2.3 * PEER_TIMEOUT_S)  # the page is no longer owed, and the second peer is in another wait
     desk.supervisor.kill("api-0", "api-1")
@@ -90,7 +90,7 @@ def test_nor_if_the_api_nodes_come_back_to_find_it_over_and_another_alert_open(d
 
 
 @pytest.mark.cluster
-def test_nor_does_the_page_for_lost_writes_once_it_has_lapsed(desk, tools, notify):
+def test_the_page_for_lost_writes_does_not_come_again_once_it_has_lapsed(desk, tools, notify):
     def told() -> list[str]:
         bodies = (json.loads(request.body) for request in pager.requests)
         return [body["status"] for body in bodies if body["groupLabels"]["alertname"] == LOST]
@@ -106,7 +106,9 @@ def test_nor_does_the_page_for_lost_writes_once_it_has_lapsed(desk, tools, notif
 
 
 @pytest.mark.cluster
-def test_that_page_lapses_in_the_middle_of_the_last_peers_wait_whenever_it_was_renewed(desk, tools, notify):
+def test_the_page_for_lost_writes_lapses_in_the_middle_of_the_last_peers_wait_whenever_it_was_renewed(
+    desk, tools, notify
+):
     """At either end of the wait two peers would send its all-clear, or one its page again."""
     _, peers = start_peers(desk, tools, notify)
     note_loss(desk.ledger.etcd, LostWrites(text="two disks were lost"))

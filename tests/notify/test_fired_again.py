@@ -20,7 +20,7 @@ def ledger(switches: list[str], *later: Generation) -> AlertState:
     return AlertState(lineage=Lineage((Generation(), *later))).followed_by(events)
 
 
-def test_it_pages_again_though_the_pager_never_heard_of_the_first_ones_end(tools, until):
+def test_a_lost_alert_pages_again_though_the_pager_never_heard_of_the_first_ones_end(tools, until):
     peer = tools.alertmanager(pager := tools.receiver())
     picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[], pause=None)
     tracker, history = (

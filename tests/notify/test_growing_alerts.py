@@ -21,13 +21,13 @@ DEATH = {"at": 0, "kind": "switch_down", "switch": TOR}
 
 
 def incidents(pager, switch: str) -> dict[str, str]:
-    """As a pager keeps them: one for each group, by its page, with its last status."""
+    """The incidents as a pager keeps them: one for each group, by its page, with its last status."""
     bodies = [json.loads(request.body) for request in pager.requests if request.path == "/network"]
     return {b["groupLabels"].get("page"): b["status"] for b in bodies if b["groupLabels"].get("switch") == switch}
 
 
 def silence(peer, alert: dict) -> None:
-    """As Alertmanager's own button does it."""
+    """Silences an alert as Alertmanager's own button does."""
     matchers = [{"name": name, "value": value, "isRegex": False} for name, value in alert["labels"].items()]
     span = {"startsAt": alert["startsAt"], "endsAt": alert["endsAt"], "createdBy": "ada", "comment": "tomorrow"}
     httpx.post(f"{peer.url}/api/v2/silences", json=span | {"matchers": matchers}).raise_for_status()

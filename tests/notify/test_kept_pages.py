@@ -22,7 +22,9 @@ def event(switch: str, seq: int = 1, state: str = "firing", severity: str = "cri
     return AlertEvent(switch=switch, seq=seq, state=state, kind="loss", severity=severity, at=seq)
 
 
-def test_it_is_resolved_only_when_it_has_fired_again_or_has_been_watched_for_in_vain(tools, monkeypatch):
+def test_a_lost_alerts_page_is_resolved_only_when_it_has_fired_again_or_has_been_watched_for_in_vain(
+    tools, monkeypatch
+):
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
     picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=[], pause=None)
@@ -65,7 +67,7 @@ def test_it_is_resolved_only_when_it_has_fired_again_or_has_been_watched_for_in_
     assert after(12, restored) == {"new": "critical", "congested": "warning"}
 
 
-def test_it_gets_no_all_clear_for_as_long_as_its_switch_is_unobserved(tools, monkeypatch):
+def test_a_lost_alerts_page_gets_no_all_clear_for_as_long_as_its_switch_is_unobserved(tools, monkeypatch):
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
     picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=["dead"], pause=None)
@@ -97,7 +99,9 @@ def test_it_gets_no_all_clear_for_as_long_as_its_switch_is_unobserved(tools, mon
 
 
 @pytest.mark.parametrize("is_flapping", [False, True])
-def test_it_claims_no_fault_while_a_mended_one_cannot_be_told_from_a_flapping_one(tools, monkeypatch, is_flapping):
+def test_a_lost_alerts_page_claims_no_fault_while_a_mended_one_cannot_be_told_from_a_flapping_one(
+    tools, monkeypatch, is_flapping
+):
     """Until the fault comes back, 25 s after the loss, the api node is given the same in both cases."""
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
@@ -124,7 +128,9 @@ def test_it_claims_no_fault_while_a_mended_one_cannot_be_told_from_a_flapping_on
             assert summary == (f"{alertmanager.IN_DOUBT}mended drops some packets" if second < 32 else None)
 
 
-def test_nor_while_the_restore_has_taken_its_switch_or_link_out_of_the_topology(desk, tools, monkeypatch):
+def test_a_lost_alerts_page_gets_no_all_clear_while_the_restore_has_taken_its_part_out_of_the_topology(
+    desk, tools, monkeypatch
+):
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
     picture = Picture(desk.fabric, Reading(desk.healthy_view(), 0), set(), 0)
@@ -153,7 +159,7 @@ def test_nor_while_the_restore_has_taken_its_switch_or_link_out_of_the_topology(
     assert after(40, restored) == set()
 
 
-def test_so_is_a_page_from_before_the_ledger_was_founded_though_no_node_knows_of_a_loss(tools, monkeypatch):
+def test_a_page_from_before_the_ledger_was_founded_is_kept_though_no_node_knows_of_a_loss(tools, monkeypatch):
     peer, now = tools.alertmanager(tools.receiver()), [0.0]
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(time=time.time, monotonic=lambda: now[0]))
     picture = SimpleNamespace(blind=False, blindness=[], standing=[], out_of_view=["dead"], pause=None)

@@ -27,7 +27,7 @@ def pager(tools):
 
 @pytest.fixture
 def peer(desk, tools, notify, pager):
-    """With the shipped routes, but that a warning does not wait for minutes."""
+    """An Alertmanager with the shipped routes, except that a warning does not wait for minutes."""
     routes = (tools.shipped / "alertmanager.yml").read_text().replace("http://pager.example", pager.url)
     routes = routes.replace("group_wait: 1m", "group_wait: 0s\n      group_interval: 1s")
     peer = tools._serve("prometheus-alertmanager", routes, "--storage.path", "--cluster.listen-address=")
@@ -68,7 +68,7 @@ def test_an_alert_that_many_events_have_followed_is_paged_and_one_that_was_paged
     assert pager.pages("tor-0-2").count("firing") == 2 and not pager.pages("border-0")
 
 
-def test_so_is_each_alert_of_a_switch_that_had_many(desk, peer, pager):
+def test_each_alert_of_a_switch_that_had_many_is_paged(desk, peer, pager):
     peer.kill()
     for _ in range(many := EARLIER_ALERTS + 5):
         come_and_go(desk, "tor-0-3")
@@ -77,7 +77,7 @@ def test_so_is_each_alert_of_a_switch_that_had_many(desk, peer, pager):
     assert pager.pages("tor-0-3").count("firing") == many
 
 
-def test_and_one_that_has_been_owed_for_days(desk, peer, pager):
+def test_an_alert_that_has_been_owed_for_days_is_paged(desk, peer, pager):
     peer.kill()
     come_and_go(desk, "tor-0-4", at=time.time() - 3 * TOO_OLD_S)
     desk.until(lambda: record_of(desk).owed, PATIENCE_S)
@@ -121,7 +121,7 @@ def test_blindness_that_ended_meanwhile_is_resolved(desk, peer, pager):
 
 
 @pytest.mark.parametrize("restarts", [(), APIS], ids=["by the nodes that sent it", "by nodes that never saw it"])
-def test_so_is_a_notice(desk, peer, pager, restarts):
+def test_a_notice_that_ended_meanwhile_is_resolved(desk, peer, pager, restarts):
     desk.view = replace(desk.view, notices=[Notice(kind="hosts_overloaded", switch="tor-0-1", text="they are busy")])
     stop_once_logged(desk, peer, pager, "HopsightNotice")
     desk.view = desk.healthy_view()

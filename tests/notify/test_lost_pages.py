@@ -78,7 +78,7 @@ def test_a_receiver_that_answers_500_to_everything_counts_as_failing_and_then_ge
 
 
 def test_a_node_without_the_ledger_does_not_vouch_for_a_receiver(desk, tools, notify):
-    """It would outvote the node that tries, in `HopsightReceiverFailing`."""
+    """Such a node would outvote the one that tries, in `HopsightReceiverFailing`."""
     hook_up(desk, notify, "unasked", tools.receiver())
 
     def vouches() -> bool:

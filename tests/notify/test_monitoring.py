@@ -54,7 +54,7 @@ def test_the_runbook_explains_every_word_that_an_engineer_may_be_shown(tools):
 
 @pytest.mark.cluster
 def test_a_fault_pages_within_10_s_and_shows_in_prometheus_and_in_sql(tools, until, tmp_path):
-    """With all that production has: tokens, TLS and an S3 archive."""
+    """The cluster has all that production has: tokens, TLS and an S3 archive."""
     pager = tools.receiver()
     alertmanager = tools.alertmanager(pager)
     scenario = Scenario.model_validate({"duration": 30, "fabric": FABRIC, "events": [FAULT]})

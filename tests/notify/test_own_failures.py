@@ -32,7 +32,7 @@ def cluster(tools, peer, until, tmp_path):
 
 
 def critical(peer, alertname: str) -> str:
-    """Its summary, if there is such an alert."""
+    """The summary of the peer's critical alert of that name, if it has one."""
     alert = peer.alerts(alertname).get(None)
     return alert["annotations"]["summary"] if alert and alert["labels"]["severity"] == "critical" else ""
 
@@ -42,7 +42,7 @@ def command(cluster, *arguments: object) -> None:
     subprocess.run(words, check=True)
 
 
-def test_with_every_prober_killed_it_pages_within_30_s(cluster, peer, until):
+def test_with_every_prober_killed_blindness_pages_within_30_s(cluster, peer, until):
     killed_at = time.monotonic()
     cluster.nodes.kill(*cluster.config.probers)
     until(lambda: "prober" in critical(peer, "HopsightBlind"), 30)
@@ -73,7 +73,7 @@ def test_two_lost_disks_page_with_the_command_and_after_a_restore_no_node_needs_
     assert "acknowledged" not in [event.state for event in cluster.client.alert_page().events]
 
 
-def test_it_pages_when_every_copy_of_confirmed_writes_is_gone(cluster, peer, until):
+def test_lost_writes_page_when_every_copy_of_them_is_gone(cluster, peer, until):
     """No store can know of this: the one with a sound disk was down, and the other two come back with old ones."""
     cluster.nodes.kill("store-0")
     state_dir, others = cluster.config.state_dir, ("store-1", "store-2")

@@ -16,7 +16,7 @@ STEPS, STEP_S, PATIENCE_S = 100, 0.5, 60
 
 
 class Alerts:
-    """It stands in for the localizers, whose clocks may be ten minutes apart."""
+    """Stands in for the localizers, whose clocks may be ten minutes apart."""
 
     def __init__(self, desk, draw: random.Random) -> None:
         self._desk, self._draw = desk, draw

@@ -16,7 +16,7 @@ __all__ = ["run"]
 
 @pytest.mark.parametrize(("status", "within_s"), [(500, 0.5), (404, 0.5), (422, 0.5), (401, 2.5), (503, 2.5)])
 @pytest.mark.parametrize("refused", [1, 300, 12_000])
-def test_however_many_they_are(run, status, within_s, refused):
+def test_any_number_of_refused_events_delay_no_other_switchs(run, status, within_s, refused):
     pages = [(at, f"tor-{at}", "firing") for at in (6, 20, 45, 100, 290)]
     events = [(0, "a", "firing"), *[(5, "b", "updated")] * refused, *pages]
     world = run(events, lambda _, event: status if event.startswith("b ") else 204, until=7 if status == 422 else 300)
@@ -24,7 +24,7 @@ def test_however_many_they_are(run, status, within_s, refused):
     assert len(world.progress.model_dump_json()) < 100_000
 
 
-def test_those_that_had_no_room_in_the_record_come_in_order_once_the_receiver_takes_them(run, monkeypatch):
+def test_events_that_had_no_room_in_the_record_come_in_order_once_the_receiver_takes_them(run, monkeypatch):
     monkeypatch.setattr(backlog, "MOST_HELD", 5)
     events = [(n / 2, ("b", "c", f"tor-{n}")[n % 3], "updated") for n in range(1200)]
     got, post = {}, Run._post
@@ -41,7 +41,7 @@ def test_those_that_had_no_room_in_the_record_come_in_order_once_the_receiver_ta
 
 
 @pytest.mark.parametrize("trouble", [ArchiveUnavailable("it is away"), AlertHole(2, 2, "its file is gone")])
-def test_nor_does_one_that_has_moved_to_an_archive_that_cannot_give_it(run, monkeypatch, trouble):
+def test_a_refused_event_that_the_archive_cannot_give_delays_no_other_switchs(run, monkeypatch, trouble):
     def alerts(world: Run, cursor: int, *wait_s: float, limit: int) -> object:
         if cursor == 1 and world.now > 100:
             raise trouble
@@ -56,7 +56,7 @@ def test_nor_does_one_that_has_moved_to_an_archive_that_cannot_give_it(run, monk
 
 
 @pytest.mark.cluster
-def test_nor_do_requests_that_hang(desk, tools, notify):
+def test_requests_that_hang_delay_no_other_switchs_events(desk, tools, notify):
     receiver = tools.receiver()
     receiver.rejects, receiver.rejects_with, receiver.rejects_after_s = b"corruption", 504, 6
     hook_up(desk, notify, "hanging", receiver)
@@ -76,7 +76,7 @@ def test_nor_do_requests_that_hang(desk, tools, notify):
 
 
 @pytest.mark.cluster
-def test_but_no_node_repeats_or_overtakes_an_event_whose_answer_is_only_slow(desk, tools, notify):
+def test_no_node_repeats_or_overtakes_an_event_whose_answer_is_only_slow(desk, tools, notify):
     receiver = tools.receiver()
     receiver.rejects, receiver.rejects_with, receiver.rejects_after_s = b"corruption", 200, 3
     hook_up(desk, notify, "slow", receiver)

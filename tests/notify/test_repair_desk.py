@@ -307,7 +307,7 @@ def test_a_verification_adds_up_the_probers_counts_and_outlasts_the_node_that_be
     assert not desk.ledger.etcd.read(get_under(keys.VERIFY_COUNTS))[0]
 
 
-def test_their_prometheus_tells_a_bad_cable_a_full_queue_and_a_switch_that_is_off(desk, run, receivers):
+def test_the_operators_prometheus_tells_a_bad_cable_a_full_queue_and_a_switch_that_is_off(desk, run, receivers):
     receivers.events += [
         {"kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-3", "rate": 0.01, "stage": "egress"},
         {"kind": "congestion", "switch": "spine-1-1", "rate": 0.01, "direction": "up"},

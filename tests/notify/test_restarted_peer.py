@@ -81,7 +81,7 @@ def test_a_node_that_was_cut_off_earlier_waits_from_when_the_other_last_saw(monk
 @pytest.mark.parametrize("saw_at", [100.1, 100.6, 101.3, 101.9])
 @pytest.mark.parametrize("who_saw", ["this node", "the other"])
 def test_the_page_goes_out_on_time_though_each_step_waits_for_the_ledger(monkeypatch, who_saw, saw_at):
-    """And though the peer tells the time in whole seconds."""
+    """That holds even though the peer tells the time in whole seconds."""
     clock = SimpleNamespace(now=102.0, monotonic=lambda: clock.now, time=lambda: clock.now)
     monkeypatch.setattr(alertmanager, "time", clock)
 

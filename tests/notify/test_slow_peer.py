@@ -71,7 +71,7 @@ class World:
         return self.pages_sent_at
 
     def add_node(self, sees_until: float, path: Path) -> None:
-        """From then on it is cut off from the ledger."""
+        """Adds a node that is cut off from the ledger from `sees_until` on."""
         world = self
 
         class Tracker:
@@ -160,7 +160,7 @@ def test_a_peer_that_serves_one_request_at_a_time_is_not_given_more_than_it_can_
 @SLOW
 @pytest.mark.parametrize("is_slow_for_both", [True, False])
 def test_a_slow_peer_does_not_make_a_node_that_sees_seem_blind(new_world, request_s, is_slow_for_both):
-    """Nor as it turns slow, at any moment between two heartbeats."""
+    """That also holds as the peer turns slow, at any moment between two heartbeats."""
     for since, is_there, is_other_there in itertools.product((0, 70, 71.3, 72.6, 73.9), (True, False), (True, False)):
         world = new_world()
         world.add_node(math.inf, slow(request_s, is_there, since))

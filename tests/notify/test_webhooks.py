@@ -29,7 +29,7 @@ def hooks(desk, notify):
 
 
 def accepted(receiver) -> list[tuple[str, int]]:
-    """As the standard's own library verifies them."""
+    """The events that the receiver accepted, verified by the standard's own library."""
     bodies = [Webhook(SECRET).verify(sent.body, sent.headers) for sent in receiver.requests if sent.status < 300]
     return [(body["data"]["switch"], body["data"]["seq"]) for body in bodies]
 

@@ -4,7 +4,7 @@ from hopsight.base.records import AlertEvent
 
 
 def without_added_details(events: list[AlertEvent]) -> list[AlertEvent]:
-    """All but the updates that give a detail or take one back, and change nothing else."""
+    """All the events but the updates that give a detail or take one back, and change nothing else."""
     kept, last = [], dict[str, AlertEvent]()
     for event in events:
         kept += [] if _only_details(last.get(event.switch), event) else [event]

@@ -136,7 +136,7 @@ def test_cabling_that_differs_from_the_topology_is_found(mislist: Callable, due:
     assert changes(lab.preflight()) == due
 
 
-def test_without_any_copy_it_says_so_once_and_blames_no_mirror() -> None:
+def test_without_any_copy_preflight_says_so_once_and_blames_no_mirror() -> None:
     assert changes(Lab({"kind": "mirror_off", "switch": "*"}).preflight()) == {"no_copies": ["every switch"]}
 
 
@@ -212,7 +212,7 @@ def is_of_storage(packet: bytes) -> bool:
         "a host's port",
     ],
 )
-def test_so_is_one_that_lacks_it_for_one_class_or_port(
+def test_a_mirror_that_lacks_a_rule_for_one_class_or_port_is_found(
     monkeypatch: pytest.MonkeyPatch, switch: str, lacks: Callable, said: str
 ) -> None:
     def without_those(probes: list[bytes], seconds: float) -> tuple[list[bytes], list[bytes]]:
@@ -251,7 +251,7 @@ def untested_ports(report: Report) -> set[str]:
     return {name for it in report.findings if it.kind == "mirror_untested" for name in it.names if " from " in name}
 
 
-def test_nor_is_one_of_several_parallel_links_or_a_peer_link() -> None:
+def test_one_of_several_parallel_links_or_a_peer_link_is_not_passed_as_mirrored() -> None:
     assert not untested_ports(Lab().preflight())
     assert "tor-0-1 from leaf-0-1" in untested_ports(Lab(parallel_links=2).preflight())
     assert "leaf1 from leaf2" in untested_ports(Lab(file=TOPOLOGIES / "two-ips-peer-link.yaml").preflight())

@@ -46,7 +46,7 @@ SITE = TopologyFile(
 
 
 def on_the_site(folder: Path, test: Callable[[LinuxSite], None], described: TopologyFile = SITE) -> None:
-    """In a thread, since the site takes its caller out of the machine's network for good."""
+    """Runs the test in a thread, since the site takes its caller out of the machine's network for good."""
 
     def run() -> None:
         with LinuxSite(folder, described) as site:
@@ -64,7 +64,7 @@ def preflight(folder: Path, *options: object) -> tuple[int, dict[str, list[str]]
     return run.returncode, {f["kind"]: [name.split()[0] for name in f["names"]] for f in findings if f["change"]}
 
 
-def test_it_finds_what_is_amiss_on_real_switches_and_hosts(tmp_path: Path) -> None:
+def test_preflight_finds_what_is_amiss_on_real_switches_and_hosts(tmp_path: Path) -> None:
     def test(site: LinuxSite) -> None:
         shell("spine-a", [f"tc filter del dev {port} ingress prio 1" for port in PORTS["spine-a"]])  # its mirror
         shell("far", [f"tc filter del dev {port} ingress prio 2" for port in PORTS["far"]])  # its decapsulation
@@ -97,7 +97,7 @@ def test_it_finds_what_is_amiss_on_real_switches_and_hosts(tmp_path: Path) -> No
     on_the_site(tmp_path, test)
 
 
-def test_it_measures_a_real_policer(tmp_path: Path) -> None:
+def test_preflight_measures_a_real_policer(tmp_path: Path) -> None:
     def test(_: LinuxSite) -> None:
         frame = 14 + MTU  # it counts bytes, as EOS does, and is set for so many of the largest
         shell("far", [f"tc qdisc add dev copies root tbf rate {1500 * frame}bps burst {150 * frame} limit {2 * frame}"])
@@ -117,7 +117,7 @@ def test_a_server_with_one_address_on_two_tors_needs_no_change_if_the_file_says_
 
 
 def test_no_probe_is_sent_to_a_spine_that_has_no_link_to_its_rack(tmp_path: Path) -> None:
-    """It would go by way of another rack, and its host would seem to be under that ToR too."""
+    """Such a probe would go by way of another rack, and its host would seem to be under that ToR too."""
     uneven = SITE.model_copy(deep=True)
     spine_a, spine_b, home, *_, far = uneven.switches
     spine_a.ports, spine_b.ports = [PROBER, "home", "left", "right"], [PROBER, *RACKS]
@@ -135,7 +135,7 @@ def test_no_probe_is_sent_to_a_spine_that_has_no_link_to_its_rack(tmp_path: Path
 
 
 def test_copies_may_come_through_a_pipe(tmp_path: Path) -> None:
-    """As from `tcpdump` on an analyzer's machine."""
+    """They might come from `tcpdump` on an analyzer's machine."""
     capture = (
         "import socket, struct, sys; tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 8);"
         f"tap.setsockopt(1, 33, 1 << 24); tap.bind(('{clos.MANAGEMENT}', 0x800)); out = open(sys.argv[1], 'wb', 0);"

@@ -23,7 +23,9 @@ RUNS = 250
     ],
 )
 @pytest.mark.parametrize("stride", [0, 1, 3])
-def test_for_any_key_and_round_what_is_avoided(site, kind, first, span, visits, stride):
+def test_a_block_is_aimed_as_single_runs_are_for_any_key_and_round_what_is_avoided(
+    site, kind, first, span, visits, stride
+):
     avoided = Avoided(ports=(ports_of(site.graph, 10, UPPER)[0],), switches=(3,))
     nics, routes, scratch = np.zeros(RUNS, np.int32), np.zeros((RUNS, MAX_HOPS), np.int32), np.zeros((2, RUNS), int)
     for key in (0, EXACT_KEYS - 1, 1 << 60, *np.random.default_rng(0).integers(1 << 37, size=20).tolist()):

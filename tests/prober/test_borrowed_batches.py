@@ -9,7 +9,7 @@ from hopsight.plan.rounds import Plan
 from hopsight.prober.batches import Batches
 
 
-def test_they_may_arrive_while_no_analyzer_seems_live_as_after_a_pause():
+def test_lent_batches_may_arrive_while_no_analyzer_seems_live_as_after_a_pause():
     live, answers, taken = ["analyzer-0"], [], []
     peers = SimpleNamespace(name="prober-0", live=lambda _: live)
     batches = Batches(0, peers, SimpleNamespace(ask=lambda *_, then: answers.append(then)), 10, Counter())

@@ -19,7 +19,7 @@ class Timeline:
         self.ledger = MemoryLedger(self.agenda, lambda at, seal: None)
 
     def start_prober(self) -> list[Batch]:
-        """It commits batches one after another, and these are they."""
+        """Starts a prober that commits batches one after another, and returns the list that they are added to."""
         agenda, roster, committed = self.agenda, {}, []
         SimulatedNode(agenda, roster, ANALYZER, "analyzer-0")
         node = SimulatedNode(agenda, roster, PROBER, "prober-0")

@@ -75,7 +75,7 @@ def test_a_host_is_not_blamed_for_a_reply_that_our_own_side_made_just_late(write
     assert not any(len(found) for found in unanswered(sent.rows))
 
 
-def test_nor_for_a_late_reply_when_a_loopback_of_its_slice_was_late_too(write):
+def test_a_host_is_not_blamed_for_a_late_reply_when_a_loopback_of_its_slice_was_late_too(write):
     flights, sent, probes, _ = write([*SIX, segment(SWITCHES, 0, 1, visits=1)])
     flights.hear(pack([*map(reset, probes[:6]), probes[6][20:]], 101.5), 1)
     assert set(sent.rows["state"].tolist()) == {LATE} and not any(len(found) for found in unanswered(sent.rows))

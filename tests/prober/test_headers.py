@@ -48,7 +48,9 @@ def one_by_one(site, plan: Plan, probes: np.ndarray) -> list[bytes]:
 @pytest.mark.parametrize("run", [1, 3, 4, 24, 255])
 @pytest.mark.parametrize("port", [0, 65535])
 @pytest.mark.parametrize("large", [False, True])
-def test_for_any_length_of_run_and_of_route(site, run: int, port: int, large: bool) -> None:
+def test_both_writers_give_the_same_bytes_for_any_length_of_run_and_of_route(
+    site, run: int, port: int, large: bool
+) -> None:
     shape = {"run": run, "port": port, "large": large, "key": (1 << 32) - 7, "every": SLICE_STEPS}
     aims = [(RACKS, 0, 6, 0), (NICS, 3, 7, 0), (SWITCHES, 0, 1, 1), (SWITCHES, 2, 4, 0), (SWITCHES, 2, 4, 7)]
     rows = [

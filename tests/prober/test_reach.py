@@ -38,7 +38,7 @@ def visits(site: Site, plan: Plan) -> Counter[str]:
 
 
 def every_loopback(site: Site) -> np.ndarray:
-    """Through each switch, by each of its links and by none, as zigzags and as crossings; and through each level."""
+    """Loopbacks through each switch, by each link and by none, as zigzags and crossings; and through each level."""
     graph, rows = site.graph, []
     for switch in range(len(site.fabric)):
         links = [port for port in ports_of(graph, switch) if graph.far_port[port] != NONE]

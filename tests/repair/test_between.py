@@ -58,7 +58,7 @@ def watch(recorder: Recorder, scene, start: int, end: int) -> None:
 
 
 def past(store: Store, scene, hosts: str, start: int, end: int) -> BetweenReport:
-    """As a node that has just started answers it."""
+    """The answer about a past span from a node that has just started."""
     chosen, span = scene.labels.select([hosts]), (ZERO + start, ZERO + end)
     paths, seen = Paths(scene.wiring, chosen.hosts), Seen(np.zeros(len(scene.fabric), SWITCH))
     seen.add(Recorder(store).stretches(scene.wiring, *span, ZERO + 4000), paths.is_crossed, *span, paths.meets)
@@ -238,7 +238,7 @@ def test_the_time_in_which_an_alert_was_mitigated_stays_so_and_has_its_acknowled
     assert said == [True, False, True]
 
 
-def test_so_it_does_if_another_node_was_paused_throughout(scene):
+def test_a_mitigated_time_stays_so_if_another_node_was_paused_throughout(scene):
     running, paused = Recorder(store := Store()), Recorder(store)
     scene.alert("tor-0-0", peer="leaf-0-0", at=ZERO)
     for recorder in (running, paused):
@@ -259,7 +259,7 @@ def test_an_alert_that_was_mitigated_before_any_node_saw_it_keeps_the_time_of_it
     assert past(store, scene, "tor-0-[0-1]", 12, 15).verdict == "network"
 
 
-def test_nor_does_a_node_that_wakes_file_over_a_mitigation_that_the_other_has_yet_to_save(scene, monkeypatch):
+def test_a_node_that_wakes_does_not_file_over_a_mitigation_that_the_other_has_yet_to_save(scene, monkeypatch):
     running, paused = Recorder(store := Store()), Recorder(store)
     scene.alert("tor-0-0", peer="leaf-0-0", at=ZERO)
     for recorder in (running, paused):

@@ -55,7 +55,7 @@ def test_a_node_that_restarts_does_not_file_an_ended_alert_again(scene, ahead_s)
     assert said == ["clear", "network", "clear"]
 
 
-def test_it_does_file_one_that_came_and_went_while_no_node_ran(scene):
+def test_a_node_files_an_alert_that_came_and_went_while_no_node_ran(scene):
     watch(Recorder(store := Store()), scene, 0, 15)
     scene.alert("tor-0-0", at=ZERO + 30)
     scene.alert("tor-0-0", "resolved", at=ZERO + 70)
@@ -63,7 +63,7 @@ def test_it_does_file_one_that_came_and_went_while_no_node_ran(scene):
     assert past(store, scene, ONE_RACK, 62, 66).verdict == "network"
 
 
-def test_it_does_not_go_on_from_an_api_node_whose_clock_is_ahead(scene):
+def test_a_node_does_not_go_on_from_one_whose_clock_is_ahead(scene):
     watch(ahead := Recorder(store := Store()), scene, 37, 40)
     scene.alert("tor-0-0", at=ZERO + 4)
     watch(ahead, scene, 41, 45)

@@ -35,7 +35,7 @@ def test_two_sites_switches_of_one_name_are_not_taken_for_each_other(report):
     assert not found.ports and not found.readings and "both tor-0-0.east and tor-0-0.west" in found.trouble
 
 
-def test_nor_is_the_rest_of_another_switchs_name_taken_for_a_domain(scene, report):
+def test_the_rest_of_another_switchs_name_is_not_taken_for_a_domain(scene, report):
     scene.fabric.number["tor-0-0.b"] = scene.fabric.number["tor-0-1"]
     assert [port.discards for port in report({"tor-0-0": 0, "tor-0-0.b": 7}).ports] == [0]
 

@@ -209,6 +209,6 @@ def test_a_link_that_is_down_just_now_is_not_reserved_beside_its_racks_other_upl
     assert shut != "1" or check(scene, "leaf-0-1:tor-0-1", beside="spine-0-0:leaf-1-0").verdict == "safe"
 
 
-def test_nor_is_one_that_would_be_two_racks_last_shared_leaf(scene):
+def test_a_link_that_would_be_two_racks_last_shared_leaf_is_not_reserved_while_it_is_down(scene):
     scene.notice("link_shut", "leaf-0-1", "tor-0-1")
     assert check(scene, "leaf-0-1:tor-0-1", beside="leaf-0-0:tor-0-0").verdict == "unknown"

@@ -60,7 +60,7 @@ def test_the_paths_between_two_buildings_are_clear_only_while_their_links_are_me
     assert [now(scene, hosts).verdict for hosts in ("a1 b1", "a1 a3")] == ["maybe", "clear"]
 
 
-def test_they_are_not_clear_while_a_link_passes_nothing_since_it_may_be_dead(scene_of):
+def test_paths_between_buildings_are_not_clear_while_a_link_passes_nothing_since_it_may_be_dead(scene_of):
     (scene := scene_of(BUILDINGS)).notice("unreachable", "a-spine1", "b-spine1")
     assert [now(scene, hosts).verdict for hosts in ("a1 b1", "a1 a3")] == ["unknown", "clear"]
     scene.notice("unreachable", "a-spine2", "b-spine2")

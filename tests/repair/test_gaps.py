@@ -66,7 +66,7 @@ def test_between_is_never_clear_for_a_host_that_stays_off_through_a_gap(requests
 
 
 @pytest.mark.parametrize(("age_s", "at_first"), [(2, "unknown"), (3600, "clear")])
-def test_nor_at_an_api_node_that_starts_just_after_a_pause(scene, monkeypatch, age_s, at_first):
+def test_between_is_not_clear_at_an_api_node_that_starts_just_after_a_pause(scene, monkeypatch, age_s, at_first):
     now, view = 0.0, scene.picture._view
     changes = [Change(action=action, by="ada", at=-age_s) for action in ("resume", "pause")]
     ledger = SimpleNamespace(controls=SimpleNamespace(last_changes=lambda _: changes))

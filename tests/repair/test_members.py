@@ -38,18 +38,18 @@ def test_one_of_a_sound_racks_two_bundles_may_be_drained(scene_of):
 
 
 @pytest.mark.parametrize("member", [("tor-0-1", "leaf-0-1"), ("leaf-0-1", "tor-0-1")])
-def test_not_if_either_end_has_a_member_of_the_other_as_down(scene_of, member):
+def test_a_bundle_may_not_be_drained_if_either_end_has_a_member_of_the_other_as_down(scene_of, member):
     found = check(scene_of(parallel_links=2), {member})
     assert found.verdict == "unknown" and "has as down" in found.answer
 
 
-def test_nor_by_a_scrape_from_before_the_question(scene_of):
+def test_a_bundle_may_not_be_drained_by_a_scrape_from_before_the_question(scene_of):
     scene, now = scene_of(parallel_links=2), time.monotonic
     assert check(scene, set(), since=now() - 5).verdict == "safe"
     assert (found := check(scene, set(), since=now() - 0.01)).verdict == "unknown" and "scraped since" in found.answer
 
 
-def test_nor_if_prometheus_fails(scene_of):
+def test_a_bundle_may_not_be_drained_if_prometheus_fails(scene_of):
     assert check(scene_of(parallel_links=2), set(), status=503).verdict == "unknown"
 
 

@@ -34,7 +34,7 @@ def test_a_link_with_no_traffic_and_no_notice_is_no_path(scene):
     assert check(scene, OTHER).verdict == "safe"
 
 
-def test_nor_is_a_port_that_has_not_lately_answered(scene_of):
+def test_a_port_that_has_not_lately_answered_is_no_path(scene_of):
     scene = scene_of("two-nics-two-ips.yaml")
     scene.ages_s["leaf1:srv1-1"] = np.inf
     assert [check(scene, tor).verdict for tor in ("leaf1", "leaf2")] == ["safe", "unknown"]
@@ -63,7 +63,7 @@ def test_an_alert_does_not_hide_that_a_tor_is_out_of_sight(scene):
 
 
 @pytest.mark.parametrize("reason", [Reason.mirror_silent, Reason.loss_not_located])
-def test_nor_does_maintenance_hide_that_or_its_loss(scene, reason):
+def test_maintenance_does_not_hide_that_a_tor_is_out_of_sight_or_loses(scene, reason):
     scene.in_maintenance.append("tor-0-1")
     assert check(scene, LAST, beside="tor-0-1").verdict == "safe"
     scene.reasons["tor-0-1"] = reason
@@ -130,7 +130,7 @@ def test_a_pause_that_has_just_ended_outlasts_a_change_of_topology(scene, scene_
     assert Restricted.following(restricted, grown, Controls(), 12) is None
 
 
-def test_it_also_waits_until_a_part_that_was_out_would_be_seen_to_be_back(scene):
+def test_a_drain_check_waits_until_a_part_that_was_out_would_be_seen_to_be_back(scene):
     scene.alert("tor-1-2", kind="down")
     early, late = (settled(lambda since: check(scene, "tor-1-2", since=since), -age_s, 0) for age_s in (2, 5))
     assert early is None and late.verdict == "safe"
@@ -160,7 +160,7 @@ def test_no_uplink_of_a_tor_that_is_faulty_as_a_whole_makes_up_for_another(scene
     assert [check(scene, part).verdict for part in (LAST, "spine-0-0")] == ["unknown", "safe"]
 
 
-def test_nor_of_one_whose_loss_awaits_its_place(scene_of):
+def test_no_uplink_of_a_tor_whose_loss_awaits_its_place_makes_up_for_another(scene_of):
     scene = scene_of(leaves_per_pod=4)
     scene.reasons["tor-0-1"] = Reason.loss_not_located
     (picture := scene.picture).suspects = [Suspect(switch="tor-0-1", waiting_for="rival", text="")]

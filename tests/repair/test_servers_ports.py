@@ -59,7 +59,7 @@ def test_a_bond_to_one_tor_never_passes(scene):
     assert [verdict_with_no_loss(scene, host) for host in ("bonded", "two")] == ["unknown", "passed"]
 
 
-def test_nor_does_one_whatever_its_bundle_is_called(scene):
+def test_a_bond_to_one_tor_never_passes_whatever_its_bundle_is_called(scene):
     names = scene.fabric.port_name
     names[names.index("Ethernet3 or Ethernet4")] = "to-storage"
     assert verdict_with_no_loss(scene, "bonded") == "unknown"

@@ -31,7 +31,7 @@ CABLE, LINK = {"switch": "leaf-0-0", "peer": "tor-0-1"}, "leaf-0-0:tor-0-1"
 
 
 class Night:
-    """It stands in for the api node, and for the ledger's part in the probers' errands."""
+    """Stands in for the api node, and for the ledger's part in the probers' errands."""
 
     def __init__(self, monkeypatch: pytest.MonkeyPatch, asks: list[tuple[float, dict]], **scenario: object) -> None:
         self.results: list[VerifyReport] = []
@@ -175,7 +175,7 @@ def test_a_policer_fails_no_link_and_raises_no_alert_and_a_probers_death_only_co
 
 
 @pytest.mark.parametrize("limit", [11_000, 11_500])
-def test_nor_does_a_policer_that_takes_only_a_few_probes_once_they_have_slowed_down(monkeypatch, limit):
+def test_a_policer_that_takes_only_a_few_probes_once_they_have_slowed_down_fails_no_link(monkeypatch, limit):
     policer = {"at": 0, "kind": "decap_limit", "switch": "tor-0-1", "per_second": limit, "burst": 200}
     assert Night(monkeypatch, [(5, {"part": LINK})], duration=19, events=[policer]).verdicts[LINK] != "failed"
 

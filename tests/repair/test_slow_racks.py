@@ -14,7 +14,7 @@ from hopsight.repair.slow_racks import SlowRacks
 
 
 def verdicts(scene, p99_ms: np.ndarray, slow: SlowRacks | None = None, at: float = 0) -> list[str]:
-    """For each rack. `p99_ms` has a row for each, and a column for each class."""
+    """The verdict for each rack. `p99_ms` has a row for each, and a column for each class."""
     picture, delays = scene.picture, Delays(["default", "storage"][: p99_ms.shape[1]])
     delays.seconds = lambda *_: np.array([np.fmin(p99_ms, 0.2) + 0 * p99_ms, p99_ms]) / 1000
     keeper = SimpleNamespace(delays=delays, slow_racks=slow or SlowRacks(delays.classes), works=[])

@@ -66,7 +66,7 @@ def test_a_servers_other_tor_is_relied_on_only_if_it_serves_its_hosts(scene):
     assert check(scene, f"tor-0-0:{HOST}").verdict == "unknown"
 
 
-def test_its_maintenance_does_not_pass_to_a_server_that_comes_to_have_its_ports(scene, ports):
+def test_a_ports_maintenance_does_not_pass_to_a_server_that_comes_to_have_its_ports(scene, ports):
     begun = works(scene, f"tor-0-0:{ports[0].replace(' ', '?')}")
     others = ["other" if it == HOST else it for it in scene.fabric.nic_host]
     scene.alert("tor-0-0", at=2e9, peer="other", interface=ports[0])
@@ -78,7 +78,7 @@ def test_the_maintenance_of_the_whole_server_is_stored_as_the_last_release_reads
 
 
 @pytest.mark.parametrize(("alerted", "is_held"), [(0, False), (1, True)])
-def test_it_still_holds_its_own_alert_back_once_the_port_has_left_the_topology(
+def test_a_ports_maintenance_still_holds_its_own_alert_back_once_the_port_has_left_the_topology(
     scene, scene_of, ports, alerted, is_held
 ):
     ports = [scene_of().wiring.interfaces("tor-0-0", host)[0] for host in (HOST, "host-0-0-1")]  # the second leaves

@@ -75,7 +75,7 @@ def test_the_paths_between_two_buildings_are_found_and_never_clear(scene_of):
     assert ((found := now(scene, "a1 b1")).verdict, found.events[0].switch) == ("maybe", "a-spine1")
 
 
-def test_nor_are_hosts_that_no_link_joins_unless_they_share_another_fabric(changed):
+def test_hosts_that_no_link_joins_are_not_clear_unless_they_share_another_fabric(changed):
     apart = "a-spine1:b-spine1 a-spine2:b-spine2"
     scene = changed(BUILDINGS, "srv1:a-tor1 srv1:b-tor1 srv2:a-tor2 srv2:b-tor2", removed=apart)
     assert (found := now(scene, "a1 b1")).verdict == "unknown" and "no path between a1 and b1" in found.answer
@@ -140,7 +140,9 @@ def test_a_topology_that_an_earlier_release_stored_vouches_for_no_such_path(scen
 
 
 @pytest.mark.parametrize("others", ["spine1 spine2", "annex annex2"])
-def test_nor_for_a_server_that_may_have_a_port_which_is_not_probed(scene_of, tmp_path, others):
+def test_an_earlier_releases_topology_vouches_for_no_server_that_may_have_a_port_which_is_not_probed(
+    scene_of, tmp_path, others
+):
     described = yaml.safe_load(LEAVES.read_text())
     switches = {switch["name"]: switch | {"interfaces": []} for switch in described["switches"]}
     for number, name in enumerate(sorted({*others.split()} - {*switches})):

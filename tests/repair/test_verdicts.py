@@ -35,7 +35,7 @@ def verify(
     return judge(asked, [counts], ["default"], doubts_about(asked, scene.wiring, seen, picture, scene.alerts, 14))
 
 
-def test_it_passes_only_with_probes_enough_and_fails_only_beyond_its_control(scene):
+def test_a_part_passes_only_with_probes_enough_and_fails_only_beyond_its_control(scene):
     cases = [{}, {"sent": 5000}, {"sent": 0}, {"lost": 64}, {"lost": 64, "by_control": 50}]
     assert [verify(scene, **case).verdict for case in cases] == ["passed", "unknown", "unknown", "failed", "unknown"]
 
@@ -50,7 +50,7 @@ def test_a_bundle_never_passes(scene_of):
     assert ((found := verify(scene_of(parallel_links=2))).verdict, "which cable" in found.answer) == ("unknown", True)
 
 
-def test_it_does_not_pass_against_its_own_alert(scene):
+def test_a_part_does_not_pass_against_its_own_alert(scene):
     scene.alert("tor-0-1", peer="leaf-0-0")
     assert [verify(scene, clean_s=clean_s).verdict for clean_s in (1, 10)] == ["unknown", "passed"]
     scene.alert("tor-0-1", "updated", peer="leaf-0-0", kind="blackhole")
@@ -86,7 +86,7 @@ def test_a_pass_says_which_sizes_went_each_way(scene):
     assert "packets of more than 1,420 bytes from tor-0-1" in found.untested
 
 
-def test_it_does_not_pass_for_traffic_that_its_alert_is_about_and_that_it_did_not_send(scene):
+def test_a_part_does_not_pass_for_traffic_that_its_alert_is_about_and_that_was_not_sent(scene):
     def verdict(host: str | None, **fields: object) -> str:
         lost = {"probe_id": "1", "leg": "probe", "last_seen": "leaf-0-0", "next": "tor-0-1", "host": host}
         scene.alert("tor-0-1", "updated" if scene.alerts.open else "firing", peer="leaf-0-0", evidence=[lost], **fields)
@@ -116,7 +116,7 @@ def test_a_switch_does_not_pass_while_probes_go_round_loss_that_maintenance_keep
 
 
 @pytest.mark.parametrize("part", ["tor-0-1", LINK, "host-0-1-0"])
-def test_nor_does_a_tor_a_link_or_a_port_while_such_a_fault_spares_the_verifications_probes(scene, part):
+def test_no_tor_link_or_port_passes_while_a_fault_in_maintenance_spares_the_verifications_probes(scene, part):
     assert verify(scene, part=part, seconds=10).verdict == "passed"
     scene.suspects = [Suspect(switch="tor-0-1", waiting_for="maintenance", text="")]
     assert [verify(scene, part=each, seconds=10).verdict for each in (part, "tor-0-0")] == ["unknown", "passed"]

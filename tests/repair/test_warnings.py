@@ -75,7 +75,9 @@ class Desk:
 
 
 @pytest.mark.parametrize("gap", ["blind", "unseen", "this node restarts too"])
-def test_nor_while_localizers_that_have_restarted_still_have_too_few_probes(scene, monkeypatch, gap):
+def test_a_warning_is_not_resolved_while_localizers_that_have_restarted_still_have_too_few_probes(
+    scene, monkeypatch, gap
+):
     desk = Desk(scene, monkeypatch)
     scene.notice("link_shut", "leaf-0-0", "tor-0-0")
     scene.notice("hosts_off", "tor-0-0", host="host-0-0-0")
@@ -95,7 +97,7 @@ def test_nor_while_localizers_that_have_restarted_still_have_too_few_probes(scen
     assert desk.held.keys() == {"link_shut", "hosts_off"} and not desk.resolved
 
 
-def test_but_one_that_has_ended_is_resolved_in_a_fleet_that_stays_short_of_probes(scene, monkeypatch):
+def test_a_warning_that_has_ended_is_resolved_in_a_fleet_that_stays_short_of_probes(scene, monkeypatch):
     desk, scene.reasons = Desk(scene, monkeypatch), dict.fromkeys(scene.fabric.names, Reason.too_few_probes)
     scene.notice("link_shut", "leaf-0-0", "tor-0-0")
     desk.run(3)
@@ -146,7 +148,7 @@ def test_loss_at_the_ports_of_a_tor_without_a_mirror_is_seen_to_end(scene):
 
 
 @pytest.mark.parametrize("reason", [Reason.watched, Reason.hosts_not_answering])
-def test_so_is_that_of_a_probers_own_tor_once_it_is_healthy(scene_of, reason):
+def test_loss_at_the_ports_of_a_probers_own_tor_is_seen_to_end_once_that_is_healthy(scene_of, reason):
     scene = scene_of("prober-under-leaf.yaml")
     scene.reasons = {"leaf1": reason}
     (picture := scene.picture)._view.port_floors[: scene.fabric.first_tor] = 1  # as in a localizer's view

@@ -23,7 +23,7 @@ from tests.repair.test_drains import TOPOLOGIES, check
 
 
 def links_between(wiring, start: int, goal: int) -> set[int]:
-    """By trying every way, one link longer at a time."""
+    """The links on the shortest ways, found by trying every way, one link longer at a time."""
     ends, ways = [*zip(wiring.lower.tolist(), wiring.upper.tolist(), strict=True)], [(start, frozenset[int]())]
     while not (found := [links for here, links in ways if here == goal]):
         ways = [(sum(own) - here, links | {n}) for here, links in ways for n, own in enumerate(ends) if here in own]
@@ -38,7 +38,7 @@ def test_the_ways_among_racks_are_those_of_a_plain_search(scene_of, file):
         assert set(np.flatnonzero(ways_among(wiring, np.array(racks)).has_link).tolist()) == wanted
 
 
-def test_so_are_they_with_more_pods_than_one_search_takes(scene_of):
+def test_the_ways_among_racks_are_right_with_more_pods_than_one_search_takes(scene_of):
     found = now(scene_of(pods=70, hosts_per_tor=1), "host-*")
     assert (found.switches, found.links) == (70 * (3 + 2) + 4, 70 * (6 + 4))
 
@@ -132,7 +132,7 @@ def test_the_servers_behind_a_part_are_the_same_with_a_prober_in_a_rack(scene_of
 
 
 def test_a_way_round_by_the_top_switches_is_not_relied_on_between_two_pods(scene):
-    """They may be the probers' own, and carry nobody else's traffic."""
+    """The top switches may be the probers' own, and carry nobody else's traffic."""
     assert check(scene, "leaf-1-0", beside="leaf-0-0").verdict == "safe"
     found = check(scene, "leaf-1-1", beside="leaf-0-0")
     assert (found.verdict, "only by a longer way" in found.answer) == ("unknown", True)
@@ -160,7 +160,7 @@ def as_labelled(fabric, labels: str):
 
 
 @pytest.mark.parametrize("labels", ["labelled", "unlabelled"])
-def test_so_do_servers_on_every_border(scene, labels):
+def test_servers_on_every_border_leave_every_rack_behind_the_borders(scene, labels):
     fabric = as_labelled(replace(scene.fabric, with_unprobed_hosts=["border-0", "border-1"]), labels)
     check_servers_behind(fabric, "border-1", len(scene.wiring.hosts), labels)
 

@@ -4,5 +4,5 @@ UNITS = Path(__file__).parents[2] / "deploy" / "systemd"
 
 
 def test_restarting_an_analyzer_restarts_the_localizer_that_it_started() -> None:
-    """Or the localizer goes on with the secret, the certificate and the configuration that were being replaced."""
+    """Otherwise the localizer goes on with the secret, the certificate and the configuration that were replaced."""
     assert "PartOf=hopsight-analyzer@%i.service" in (UNITS / "hopsight-localizer@.service").read_text().splitlines()

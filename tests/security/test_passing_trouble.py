@@ -17,7 +17,7 @@ from hopsight.status import tracker
 
 @pytest.fixture
 def config(tmp_path: Path) -> Config:
-    """With TLS, and with nothing at its ports."""
+    """A configuration with TLS, and with nothing at its ports."""
     settings = {
         "topology": "unused",
         "secret_file": "unused",
@@ -60,7 +60,7 @@ def test_an_api_node_goes_on_asking_the_guards_for_advice(config, monkeypatch):
     assert node._stopped.is_set()
 
 
-def test_its_metrics_leave_out_only_the_stores(config):
+def test_an_api_nodes_metrics_leave_out_only_the_stores_while_its_key_is_being_renewed(config):
     begin_to_renew(config)
     assert list(Scrape(config, *[None] * 6)._stores()) == []
 

@@ -19,7 +19,8 @@ POD, ITS_SWITCHES, PROBERS = len(CELLS) - 1, ["leaf-1-0", "leaf-1-1", "tor-1-0",
 
 
 def read(**of_pod: object) -> Reading:
-    """At second 10. Every cell has just called all of its switches healthy, unless the last pod's view is changed."""
+    """A reading at second 10. Every cell has just called all of its switches healthy, unless the last pod's view is
+    changed."""
     views = {
         cell: Coverage(np.zeros(size, np.uint8), np.zeros(size), [], {"prober-0": {}}, topology=FABRIC.fingerprint)
         for cell, size in enumerate(np.bincount(CELLS.of_switch))

@@ -38,13 +38,13 @@ def every_cell(request) -> list[Folding]:
     return foldings(*request.param)
 
 
-def test_its_links_are_those_of_the_fleet_folded(every_cell):
+def test_a_cells_links_are_those_of_the_fleet_folded(every_cell):
     for folding in every_cell:
         folded = folding.node_of[links_of(folding.fleet_graph)]
         assert {*map(tuple, folded.tolist())} == {*map(tuple, links_of(folding.graph).tolist())}
 
 
-def test_its_own_switches_keep_every_port_with_its_true_far_end(every_cell):
+def test_a_cells_own_switches_keep_every_port_with_its_true_far_end(every_cell):
     for folding in every_cell:
         for node in np.flatnonzero(folding.owned):
             ports, in_fleet = ports_of(folding.graph, node), ports_of(folding.fleet_graph, folding.nodes[node])

@@ -100,7 +100,7 @@ def test_addresses_whose_keys_would_be_the_same_stay_apart(monkeypatch: pytest.M
     assert [address_text(fabric, key) for key in keys_of(fabric, texts)] == texts
 
 
-def test_it_is_stored_whole_and_as_a_difference() -> None:
+def test_a_topology_with_ipv6_is_stored_whole_and_as_a_difference() -> None:
     old, new = build_fabric(described(station="10.0.0.1")), build_fabric(described(db="fd02:1::9"))
     changes = differences.difference(before := differences.columns_of(old), differences.columns_of(new))
     for read in (

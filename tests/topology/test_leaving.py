@@ -74,7 +74,7 @@ def test_a_node_stays_with_a_prober_that_only_seemed_gone(monkeypatch, role, tro
 @pytest.mark.parametrize(
     ("trouble", "within_s"), [("hangs up", STEP_S), ("heard on the new one", 1.25), ("dies", AWAITED_S + STEP_S)]
 )
-def test_it_follows_one_that_has_gone(monkeypatch, trouble, within_s):
+def test_a_node_follows_a_prober_that_has_gone(monkeypatch, trouble, within_s):
     assert 0 < node_leaves_at(monkeypatch, LOCALIZER, trouble, END) <= within_s
 
 
@@ -134,7 +134,7 @@ def test_an_api_node_stays_through_a_spell_without_the_ledger(monkeypatch, site,
     [(5, 7, 7.5), (5, END, 6 + tracking.RECOVERY_S)],
     ids=["another topology's view comes", "none comes after the ledger is back"],
 )
-def test_it_follows_the_localizers(monkeypatch, site, for_s, quiet_s, within_s):
+def test_an_api_node_follows_the_localizers(monkeypatch, site, for_s, quiet_s, within_s):
     assert api_leaves_at(monkeypatch, site, "no quorum", for_s, quiet_s, then=1) <= within_s
 
 
@@ -153,5 +153,5 @@ def test_when_the_views_stop_an_api_node_is_blind_just_while_there_is_none(monke
     assert set(np.arange(STALE_AFTER_S, quiet_s, STEP_S)) <= set(blind_at)
 
 
-def test_if_no_view_ever_comes_again_it_shows_its_own_file(monkeypatch, site):
+def test_an_api_node_shows_its_own_file_if_no_view_ever_comes_again(monkeypatch, site):
     assert api_leaves_at(monkeypatch, site, "no quorum", 0, END) <= tracking.RECOVERY_S + 1

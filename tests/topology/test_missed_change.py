@@ -19,7 +19,7 @@ START_S, SETTLE_S, WATCH_S = 60, 10, 5
 
 
 @pytest.mark.cluster
-def test_it_does_no_more_harm_than_if_it_had_stayed_down(tmp_path: Path) -> None:
+def test_a_machine_with_a_stale_topology_does_no_more_harm_than_if_it_had_stayed_down(tmp_path: Path) -> None:
     scenario = Scenario(duration=1, fabric=FabricFile(file=TOPOLOGY), cluster=Machines(analyzers=2, stores=1, apis=1))
     with Cluster(scenario, tmp_path) as cluster, ExitStack() as stack:
         cluster.wait_until_ready()

@@ -238,7 +238,7 @@ def test_devices_are_listed_by_their_tenant(netbox: NetBox) -> None:
 
 
 def ends_of_an_uplink(netbox: NetBox) -> tuple[dict, dict]:
-    """Of a switch that has another."""
+    """The two ends of an uplink of a switch that has another."""
     rows, switches = {row["id"]: row for row in netbox.tables["interfaces"]}, {s.name: s for s in TOPOLOGY.switches}
     pairs = ((row, rows[row["id"] ^ 1]) for row in rows.values())
     has_two = {name for name, switch in switches.items() if len(switches.keys() & switch.ports) > 1}
@@ -254,7 +254,7 @@ def test_an_uplink_that_is_left_out_is_told_of(netbox: NetBox, why: str) -> None
     assert any(near["name"] in note and why in note for note in import_netbox(netbox.url, "", SELECTION)[1])
 
 
-def test_so_is_one_that_is_disabled_at_both_ends(netbox: NetBox) -> None:
+def test_an_uplink_that_is_disabled_at_both_ends_is_told_of(netbox: NetBox) -> None:
     for end in (ends := ends_of_an_uplink(netbox)):
         end["enabled"] = False
     assert any(ends[0]["name"] in note and "disabled" in note for note in import_netbox(netbox.url, "", SELECTION)[1])

@@ -72,7 +72,7 @@ def test_an_api_nodes_check_that_hangs_is_ended_and_the_next_file_is_checked(tmp
         assert worker.build(text, ".json").fingerprint == fingerprint
 
 
-def test_so_is_one_that_takes_too_much_memory(tmp_path, monkeypatch):
+def test_a_check_that_takes_too_much_memory_is_ended_and_the_next_file_is_checked(tmp_path, monkeypatch):
     """A million empty switches are 3 MB, and to list their mistakes takes 7 GB."""
     monkeypatch.setattr(topology_worker, "MOST_MEMORY", 500 << 20)
     with closing(topology_worker.TopologyWorker(Cluster(SCENARIO, tmp_path).config_path)) as worker:
@@ -102,7 +102,7 @@ def test_a_check_that_could_not_be_started_or_hung_is_tried_again(tmp_path, monk
 
 
 def test_running_nodes_take_up_a_topology_that_has_lost_a_prober_as_one_that_starts_would(tmp_path):
-    """Or the next node to be restarted would be alone on it."""
+    """Otherwise the next node to be restarted would be alone on the new topology."""
     (tmp_path / "topology.json").write_text(topology_of(SCENARIO).model_dump_json())
     probers = {f"prober-{n}": {"mailbox": 10 + n, "replies": 20 + n, "gateway": 1} for n in range(2)}
     probers["prober-0"] = {"mailbox": 10, "uplinks": {"border-0": "eth0", "border-1": "eth1", "gone": "eth2"}}

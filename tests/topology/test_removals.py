@@ -56,7 +56,7 @@ def test_over_a_tenth_of_the_cables_between_switches_may_not_go(file: Path) -> N
     assert "3 of its 20 cables between switches would go, such as leaf0 to spine0" in refusal(file, fewer)
 
 
-def test_nor_may_every_hosts_second_cable(file: Path) -> None:
+def test_an_import_may_not_take_away_every_hosts_second_cable(file: Path) -> None:
     fewer = site(unplugged={(f"leaf{n % LEAVES}", f"host{n}") for n in range(LEAVES * HOSTS_IN_A_RACK)})
     assert "40 of its 84 cables to hosts and probers would go" in refusal(file, fewer)
 

@@ -41,7 +41,7 @@ def test_a_new_field_is_skipped_and_a_new_version_refused(record: object, encode
         decode(amended(encode(record), version=2))
 
 
-def test_so_too_in_json():
+def test_a_new_field_is_skipped_and_a_new_version_refused_in_json():
     work = Maintenance(switch="a", by="ada", at=1.0)
     assert codec.from_json(Maintenance, amended_json(codec.to_json(work))) == work
     with pytest.raises(LedgerUnavailable, match="version 2"):

@@ -60,7 +60,7 @@ class Upgraded:
         until(self.client.alerts)
 
     def _start_etcd(self, port: Callable[[], int], stack: ExitStack) -> int:
-        """On the very keys and revisions, as when the stores start again on their own disks."""
+        """Starts etcd on the very keys and revisions, as when the stores start again on their own disks."""
         disk, own_port = self.folder / "etcd", port()
         restore = [find_program("etcdutl", "etcdctl"), "snapshot", "restore", f"--data-dir={disk}", "ledger.backup"]
         subprocess.run(restore, cwd=self.folder, env=etcd_environment(), check=True, capture_output=True)

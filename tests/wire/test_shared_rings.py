@@ -120,7 +120,8 @@ def test_a_packet_in_two_parts_arrives_whole_wherever_it_is_split_and_however_ne
 
 @pytest.mark.parametrize("blocks", [2, 6])
 def test_large_probes_in_cells_have_the_bytes_that_were_sent_whatever_was_there_before(blocks):
-    """Some have a payload that is no pattern, or a pattern with one bit changed. The cells run out now and then."""
+    """Some probes have a payload that is no pattern, or a pattern with one bit changed. The cells run out now and
+    then."""
     bank, chance = bank_of(1, 4096, blocks * BLOCK_BYTES), Random(blocks)
     sender, receiver, sent, heard, lent = CopyingSender(bank, 0, has_cells=True), Receiver(bank, 300), [], [], None
     patterns, stride, places = PATTERNS.reshape(PATTERN_COUNT, -1)[:, ID_BYTES:], HEAD_BYTES + PLACE_BYTES, set()

@@ -35,7 +35,7 @@ def test_a_burst_far_beyond_one_sockets_buffer_is_kept_in_order_and_the_port_is_
 @pytest.mark.parametrize(
     ("room_bytes", "burst"), [(2_000_000, 1150), (BUFFER_BYTES, 40_000)], ids=["few sockets", "stock rmem_max"]
 )
-def test_it_holds_a_burst_that_one_socket_with_privilege_would(monkeypatch, room_bytes, burst):
+def test_a_spool_holds_a_burst_that_one_socket_with_privilege_would(monkeypatch, room_bytes, burst):
     """The kernel doubles what a socket asks for, and charges about 2,300 bytes for each of these packets."""
     start, most = trains.TrainReceiver.__init__, 200_000  # about what `net.core.rmem_max` is unless it is raised
     monkeypatch.setattr(

@@ -121,7 +121,7 @@ def test_copies_for_another_machine_are_left_to_the_kernel(isolated):
     isolated(test, mirror_copies)
 
 
-def test_without_a_copy_so_are_those_that_would_not_fit_one_chunk(isolated, monkeypatch):
+def test_with_zero_copy_the_copies_that_would_not_fit_one_chunk_are_left_to_the_kernel(isolated, monkeypatch):
     """No veth is zero-copy, so the port is only told that it is."""
 
     def test(opened) -> None:

@@ -38,13 +38,13 @@ class Captures:
         self._progress[analyzer] = Progress(now - copies.age_s, copies.number, copies.overflows)
 
     def complete_until(self, live: list[str], now: float) -> float:
-        """All that the live analyzers received before then is here. One that was killed is no longer live within a few
-        shuffles, since its connections close."""
+        """The time before which every copy that the live analyzers received is here. One that was killed is no longer
+        live within a few shuffles, since its connections close."""
         if live != self._live:  # switches and batches are changing hands
             self._live, self.lost_until = live, now + HANDOVER_S
             self._joined_at = self.lost_until if now < self._joined_at else self._joined_at
         return min((self._progress[name].until if name in self._progress else -math.inf for name in live), default=now)
 
     def joining_s(self, now: float) -> float:
-        """For how much longer this analyzer's start leaves the lost probes of every analyzer undecided."""
+        """The seconds for which this analyzer's start still leaves every analyzer's lost probes undecided."""
         return round(min(max(self._joined_at - now, 0.0), HANDOVER_S), 3)

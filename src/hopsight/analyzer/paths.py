@@ -22,7 +22,7 @@ PATH = np.dtype(
 
 
 def keep_paths(traces: np.ndarray, indexes: np.ndarray, offset: int = 0) -> bytes:
-    """`offset` is the round's place in its batch."""
+    """Packs those probes' paths for a seal. `offset` is the round's place in its batch."""
     kept, paths = traces[indexes[:MOST_PATHS]], np.zeros(min(len(indexes), MOST_PATHS), PATH)
     paths["index"], paths["switches"] = indexes[:MOST_PATHS] + offset, kept["path"]
     for field in ("seen", "changed", "outward_hops", "hops"):
@@ -54,7 +54,7 @@ def describe_probe(fabric: Fabric, seal: Seal, probe_id: int) -> dict:
 
 
 def _name_of(fabric: Fabric, nic: int) -> str:
-    """A host's, or for a ping its ToR's."""
+    """The name of a probe's host, or for a ping its ToR."""
     rack = nic - len(fabric.target_host)
     return fabric.target_host[nic] if rack < 0 else fabric.names[fabric.first_tor + rack]
 

@@ -47,7 +47,7 @@ class Sealer:
 
     @property
     def is_idle(self) -> bool:
-        """Whether it holds no seal that would be lost with it."""
+        """Whether the sealer holds no seal that would be lost with it."""
         return not (self._waiting or self._in_reserve or self._reading or self._writing)
 
     def has_open_from(self, moment: float) -> bool:
@@ -72,7 +72,8 @@ class Sealer:
 
     @property
     def _turn(self) -> int:
-        """Beyond the first few, each waits longer. Or a ledger that is slow would be asked by all for every batch."""
+        """How many turns this analyzer waits. Later ones wait longer, or all would ask a slow ledger for every
+        batch."""
         analyzers = self._peers.live(ANALYZER)
         place = analyzers.index(self._peers.name) if self._peers.name in analyzers else len(analyzers)
         return min(place, 2) + LATER_TURNS * max(place + 1 - PROMPT_ANALYZERS, 0)

@@ -24,7 +24,8 @@ class Stutter:
         self._short_s = 0.0  # of its own running, since enough others were last live
 
     def should_rest(self, others: int, now: float, cpu_s: float) -> bool:
-        """Ask at each tick. `others` are the live analyzers besides it. `cpu_s` is the thread's: work is no pause."""
+        """Whether this analyzer has been paused so often that it should leave its share to the others. Ask at each
+        tick. `others` are the live analyzers besides it. `cpu_s` is the thread's: work is no pause."""
         gap_s, worked_s = max(now - self._asked_at, 0), cpu_s - self._cpu_s
         self._asked_at, self._cpu_s = now, cpu_s
         if is_pause := gap_s - worked_s > LEAST_PAUSE_S:

@@ -22,7 +22,7 @@ class Tracing:
         self.bonds = Bonds(site) if site.fabric.has_bonds else None
 
     def take_over(self, old: "Tracing", change: Renumbering) -> None:
-        """What that one has learnt of the switches and NICs that this version still has."""
+        """Takes what the old tracing has learnt of the switches and NICs that this version still has."""
         self.join.take_over(old.join, change)
         self.summarizer.take_over(old.summarizer, change)
         self.mirrors.take_over(old.mirrors, change)

@@ -49,7 +49,7 @@ class Auth:
 
 
 def _then_closing(send: Send) -> Send:
-    """Or a stranger could keep any number of connections, with a request on each now and then."""
+    """Closes the connection after the answer, or a stranger could keep any number open with a request now and then."""
 
     async def send_last(message: Message) -> None:
         if message["type"] == "http.response.start":
@@ -60,7 +60,7 @@ def _then_closing(send: Send) -> Send:
 
 
 class LocalAuth:
-    """Any web page can point its own name at 127.0.0.1, and a browser then lets it read and write there."""
+    """Checks the Host header, since any web page can point its own name at 127.0.0.1 and then read and write there."""
 
     def __init__(self, app: ASGIApp, own_names: Collection[str]) -> None:
         self._app, self._own_names = app, own_names

@@ -102,7 +102,8 @@ Page = TypeVar("Page", AlertPage, OutcomePage)
 
 
 class Client:
-    """Thread-safe. A call tries each node once, starting with the last that answered, then raises ApiUnavailable."""
+    """Calls the API. Thread-safe. A call tries each node once, starting with the last that answered, then raises
+    ApiUnavailable."""
 
     def __init__(
         self, addresses: Iterable[str], token: str | None = None, authority: Path | None = None, patient: bool = False
@@ -132,7 +133,7 @@ class Client:
         self._http.close()
 
     def status(self) -> Status:
-        """Like coverage, it is stale only if it is so at every node that answers."""
+        """The cluster's status. Like coverage, it is stale only if it is so at every node that answers."""
         return Status.model_validate(self._freshest("/status"))
 
     def coverage(self) -> CoverageReport:
@@ -189,7 +190,8 @@ class Client:
         return ProbingReport.model_validate(self.ask("GET", "/probing", BULK_PATIENCE_S).json())
 
     def change_probing(self, asked: ProbingRequest) -> ProbingReport:
-        """2 s after it returns, no probe leaves against it. Safe to repeat."""
+        """Changes the rules on probing. From 2 s after it returns, no probe leaves against the change. Safe to
+        repeat."""
 
         def post(**as_of: str) -> ProbingReport:
             body = asked.model_dump()
@@ -234,7 +236,8 @@ class Client:
         partitions: int = 1,
         on_hole: OnHole = None,
     ) -> OutcomePage:
-        """At a hole in the archive it raises Lost; or tells `on_hole`, and gives an empty page that goes past it."""
+        """The next page of outcomes. At a hole in the archive it raises Lost; or tells `on_hole`, and gives an empty
+        page that goes past it."""
         selection = {"sample": sample, "partition": partition, "partitions": partitions, "ranges": sample == 1}
         query = {"cursor": cursor, "wait_s": wait_s, **selection}
         try:
@@ -365,7 +368,7 @@ class Client:
 
 
 def _url_of(address: str, token: str | None, authority: Path | None) -> str:
-    """Without a scheme it means HTTPS if there is an authority, or if a token would leave this machine."""
+    """An address as a URL. No scheme means HTTPS if there is an authority, or if a token would leave this machine."""
     is_secure = authority or (token and not is_loopback_host(address.partition(":")[0]))
     url = address.rstrip("/") if "://" in address else f"{'https' if is_secure else 'http'}://{address}"
     try:
@@ -376,7 +379,7 @@ def _url_of(address: str, token: str | None, authority: Path | None) -> str:
 
 
 def in_path(name: str) -> str:
-    """Left as they are, `.` and `..` would lead to another route."""
+    """Quotes a name for a URL's path, dots included, since `.` and `..` would lead to another route."""
     return quote(name, safe="", errors="replace").replace(".", "%2E")
 
 
@@ -434,7 +437,7 @@ class _AlertRace:
             return everyone.alert_page(cursor)
 
     def _offer(self, asked_from: str, page: AlertPage | WentBack) -> None:
-        """Only the first answer for a cursor counts. A node that lost asks again from the winner's end."""
+        """Passes on the first answer for a cursor. A node that lost the race asks again from the winner's end."""
         with self._lock:
             if asked_from == self._cursor:
                 self._cursor = page.cursor

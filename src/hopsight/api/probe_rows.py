@@ -21,7 +21,7 @@ _OUTCOMES = pa.array([outcome.name for outcome in Outcome])
 
 
 class _Probes(NamedTuple):
-    """Some of one seal's."""
+    """Some of one seal's probes."""
 
     batch: int
     plan: Plan | None  # if it is needed
@@ -32,7 +32,7 @@ class _Probes(NamedTuple):
 def probes_in(
     targets: Targets, least: Outcome, file: pa.Buffer, columns: list[str], condition: ds.Expression | None
 ) -> Iterator[pa.RecordBatch]:
-    """Those of one file that meet the condition, and whose outcome is `least` or a later one."""
+    """The rows for one file's probes that meet the condition, and whose outcome is `least` or a later one."""
     archived_at = parquet.time_of(file)
     if archived_at is None or not may_match(SCHEMA, condition, ds.field("archived_at") == archived_at):
         return
@@ -67,7 +67,8 @@ def _of_its_probes(seal: Seal) -> ds.Expression:
 
 
 def _spelt_out(seal: Seal, least: Outcome, with_plan: bool) -> Iterator[_Probes]:
-    """A seal lists only the probes whose outcome is not its usual one."""
+    """A seal's probes, one by one, whose outcome is at least `least`. A seal lists only the probes whose outcome is not
+    its usual one."""
     indexes, outcomes = seal.exceptions, seal.outcomes
     if seal.usual >= least:
         indexes, outcomes = np.arange(seal.intent.count, dtype=np.uint32), np.full(seal.intent.count, seal.usual, "u1")

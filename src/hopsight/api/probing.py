@@ -33,7 +33,8 @@ def probing(node: Node, response: Response) -> ProbingReport:
 
 
 async def _stopping_without_the_ledger(node: Node, asked: ProbingRequest) -> AsyncIterator[None]:
-    """A restriction that cannot be stored still stops every prober that goes on without the ledger."""
+    """Wraps a change of the rules on probing. A restriction that cannot be stored still stops every prober that goes on
+    without the ledger."""
     if asked.action in ("resume", "lift"):
         yield
         return
@@ -64,7 +65,8 @@ def _change(node: ApiNode, change: Change, as_of: int) -> ProbingReport:
 
 
 def _refuse_unknown(node: ApiNode, change: Change) -> None:
-    """A rule may outlast its place in the topology, and can then still be lifted."""
+    """Answers 404 for a pod, rack or host that the topology lacks. A rule may outlast its place in the topology, and
+    can then still be lifted."""
     fabric, scopes = node.fabric, {place.scope for place in change.places}
     racks = fabric.names[fabric.first_tor :] + fabric.upper_switches
     listed = {"pod": [fabric.pods[fabric.number[name]] for name in racks], "rack": racks, "host": fabric.target_host}

@@ -21,7 +21,7 @@ log = structlog.get_logger()
 
 
 class Retention:
-    """Any number may run at once. Ages are the ledger's own: see ledger/ages.py."""
+    """Sweeps the ledger from a thread. Any number may run at once. Ages are the ledger's own: see ledger/ages.py."""
 
     def __init__(self, config: Config, etcd: Etcd, tracker: Tracker, labels: LabelStore) -> None:
         self._etcd, self._tracker, self._labels = etcd, tracker, labels
@@ -35,7 +35,7 @@ class Retention:
         self._stopped.set()
 
     def sweep(self) -> None:
-        """Raises LedgerUnavailable."""
+        """Deletes the records that are past their retention. Raises LedgerUnavailable."""
         ages.leave_mark(self._etcd)
         TimelineStore(self._etcd).expire(self._kept_s)
         verifications.expire(self._etcd, self._kept_s)

@@ -47,7 +47,7 @@ _NAMES_OUTCOMES = re.compile(r"\b(batches|_?outcomes|_?unanswered|_seals)\b", re
 
 
 class Query:
-    """Once its rows have been read, `holes` has each stretch of outcomes that they had to leave out, and
+    """One query. Once its rows have been read, `holes` has each stretch of outcomes that they had to leave out, and
     `without_targets` counts those whose topology is missing."""
 
     def __init__(self, config: Config, sql: str, alert_feed: Iterable[AlertEvent], is_confined: bool = False) -> None:
@@ -109,7 +109,7 @@ class Query:
 
 
 def _in_seconds(value: Any) -> Any:
-    """Each interval in it, with a month of 30 days as DuckDB counts it."""
+    """The value with each interval in seconds, counting a month as 30 days as DuckDB does."""
     if isinstance(value, pa.MonthDayNano):
         return (30 * value.months + value.days) * 86_400 + value.nanoseconds / 1e9
     if isinstance(value, dict):
@@ -127,7 +127,8 @@ def _told_apart(names: list[str]) -> list[str]:
 
 
 def _confine(database: duckdb.DuckDBPyConnection, sql: str) -> None:
-    """The settings come first, since even to parse some statements reads files."""
+    """Shuts DuckDB off from this machine, and refuses all but one SELECT. The settings come first, since even to parse
+    some statements reads files."""
     for name, value in CONFINED.items():
         database.execute(f"SET {name} = {value}")
     if [statement.type for statement in database.extract_statements(sql)] != [duckdb.StatementType.SELECT]:

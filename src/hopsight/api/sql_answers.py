@@ -20,7 +20,7 @@ class QueryAnswer(BaseModel):
 
 
 def as_json(row: dict[str, object]) -> str:
-    """Probe IDs are strings, since many JSON readers would round them."""
+    """A row as JSON. Probe IDs are strings, since many JSON readers would round them."""
     return json.dumps(_exact(row, False), default=_plain)
 
 

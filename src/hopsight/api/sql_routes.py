@@ -44,7 +44,7 @@ def query(
 
 
 def run_within(most_bytes: int, command: list[str], sql: str) -> tuple[int, bytes]:
-    """Its exit code and output."""
+    """Runs a query's process within that memory, and returns its exit code and output."""
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as worker:
         try:
             output = within_memory(most_bytes, worker, lambda: worker.communicate(sql.encode(errors="replace"))[0])

@@ -29,13 +29,13 @@ Run = tuple[Plan, np.ndarray]  # a plan, and the indexes of some of its probes, 
 
 
 def named(numbers: np.ndarray, names: pa.Array) -> pa.Array:
-    """Null for a negative number."""
+    """The names of those numbers; null for a negative one."""
     is_null = numbers < 0
     return pa.DictionaryArray.from_arrays(owned(numbers, is_null if is_null.any() else None), names, safe=False)
 
 
 class _Names:
-    """Of one topology."""
+    """The names of one topology, as Arrow columns."""
 
     def __init__(self, fabric: Fabric) -> None:
         self._fabric, self._routing = fabric, routing_of(fabric)
@@ -58,7 +58,7 @@ class _Names:
 
 
 class Targets:
-    """Thread-safe. No topology is loaded until a query needs it."""
+    """Works out the probes' targets. Thread-safe. No topology is loaded until a query needs it."""
 
     def __init__(self, config: Config) -> None:
         self.unresolved = 0  # how many probes it was asked about whose topology is missing
@@ -68,8 +68,8 @@ class Targets:
         self._unstored = functools.cache(lambda: load_unstored(config.topology))
 
     def of(self, runs: Sequence[Run], columns: Collection[str]) -> dict[str, pa.Array]:
-        """Those of FIELDS, for runs under one topology. A loopback probe has no host. Nothing is known of a probe whose
-        topology is missing, or that is beyond its plan, as when its prober died before reporting."""
+        """Those columns of FIELDS, for runs under one topology. A loopback probe has no host. Nothing is known of a
+        probe whose topology is missing, or that is beyond its plan, as when its prober died before reporting."""
         count = sum(len(indexes) for _, indexes in runs)
         with self._lock:
             names = self._names(runs[0][0].topology)
@@ -77,7 +77,8 @@ class Targets:
         return names.of(runs, columns) if names else {it: pa.nulls(count, FIELDS.field(it).type) for it in columns}
 
     def _load(self, fingerprint: int) -> _Names | None:
-        """A plan that names no topology is read by the file."""
+        """The names in the topology with that fingerprint, if it can be found. A plan that names no topology is read by
+        the file."""
         fabric = self._stored(fingerprint) if fingerprint else None
         if not fabric and fingerprint in (0, self._filed().fingerprint):
             fabric = self._filed()

@@ -42,7 +42,7 @@ def topology(node: Node, response: Response) -> TopologyReport:
 
 
 async def _body(request: Request) -> AsyncIterator[IO[bytes]]:
-    """In a file, since it may be of hundreds of megabytes."""
+    """The request's body in a file, since it may be of hundreds of megabytes."""
     with SpooledTemporaryFile(IN_MEMORY_BYTES) as file:
         async for piece in request.stream():
             try:
@@ -99,13 +99,15 @@ def _apply(node: ApiNode, new: Fabric, signed: Signed, allow_removals: bool, as_
 
 
 def _last_applied(node: ApiNode) -> Fabric | None:
-    """The nodes are to run that, though this one may not yet have seen them do so."""
+    """The topology that was last applied. The nodes are to run that, though this one may not yet have seen them do
+    so."""
     last = node.ledger.read_applied()
     return node.tracker.fabric_of(last.fingerprint) if last else None
 
 
 def _refuse_large_removals(old: Fabric, new: Fabric) -> None:
-    """The alerts of the switches that go are resolved, so a file that was cut short must not pass."""
+    """Answers 409 if too many switches or hosts would go. The alerts of the switches that go are resolved, so a file
+    that was cut short must not pass."""
     for what, before, after in (
         ("switches", {*old.names, *old.left_out}, new.names + new.left_out),
         ("hosts", set(old.nic_host), new.nic_host),

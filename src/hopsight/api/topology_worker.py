@@ -32,11 +32,11 @@ NICENESS = 5  # chosen: the api node's pages come first
 
 
 class WorkerFailed(Exception):
-    """It says nothing of the file."""
+    """The process failed, which says nothing of the file."""
 
 
 class TopologyWorker:
-    """For one caller at a time. The process ends with this one, which holds its input open."""
+    """Builds files for one caller at a time. The process ends with this one, which holds its input open."""
 
     def __init__(self, config_file: Path) -> None:
         self._command = [sys.executable, "-m", __name__, str(config_file)]

@@ -11,7 +11,8 @@ from hopsight.topology.fabric import Fabric
 def trace(
     probe_id: int, seal: Seal | None, events: Iterable[AlertEvent], fabric_of: Callable[[int], Fabric | None]
 ) -> ProbeReport | None:
-    """None if neither knows of the probe. An alert comes seconds before its probes' outcomes, and outlives them."""
+    """A probe's report; None if neither its seal nor an alert knows of it. An alert comes seconds before its probes'
+    outcomes, and outlives them."""
     report = ProbeReport(probe_id=str(probe_id), outcome=None, marked=None, hops=[])
     if seal:
         from hopsight.analyzer.paths import describe_probe  # loads the planner, which no other route needs

@@ -61,7 +61,8 @@ class Controls(BaseModel, frozen=True):
     stamp: str = Field("", description="drawn anew at each change")
 
     def after(self, change: Change) -> "Controls":
-        """Equal to this if the change asks for what holds already, so the first to ask stays on record."""
+        """The controls after that change. They are equal to these if it asks for what holds already, so the first to
+        ask stays on record."""
         signed = change.model_dump(include=set(Signed.model_fields))
         if change.action in ("pause", "resume"):
             paused = (self.paused or Signed(**signed)) if change.action == "pause" else None
@@ -101,5 +102,6 @@ class Applied(Signed, frozen=True):
         return self.number < number and self.at < at
 
     def base_of(self, fingerprint: int) -> int:
-        """Nodes work together, and change while they run, if their topologies have the same."""
+        """The fingerprint from which that topology's line of small changes began. Nodes work together only if theirs
+        have the same base."""
         return self.base if self.base and fingerprint in (self.fingerprint, *self.steps) else fingerprint

@@ -43,7 +43,8 @@ HostPort = Annotated[str, AfterValidator(_with_port)]
 
 
 class CounterPaths(Strict):
-    """Any may be null, for switches that lack it. The values under further keys, such as priorities, are added up."""
+    """The gNMI paths of a port's counters. Any may be null, for switches that lack it. The values under further keys,
+    such as priorities, are added up."""
 
     received: CounterPath | None = f"{INTERFACE}/state/counters/in-unicast-pkts"
     fcs_errors: CounterPath | None = f"{INTERFACE}/state/counters/in-fcs-errors"
@@ -93,7 +94,7 @@ class Gnmi(Strict):
         return self
 
     def target_of(self, name: str, address: str) -> str | None:
-        """None for a switch that has no address to call."""
+        """A switch's gNMI target; None if it has no address to call."""
         if name in self.targets:
             return self.targets[name]
         if self.gnmic:
@@ -105,7 +106,7 @@ class Gnmi(Strict):
 
     @property
     def addresses(self) -> list[str]:
-        """All that it calls, with a pattern's fields left as they are."""
+        """All the addresses that are called, with a pattern's fields left as they are."""
         return self.gnmic or [*self.targets.values(), *[self.target] * (self.target != "{name}")]
 
     def _filled(self, name: str, address: str) -> str:

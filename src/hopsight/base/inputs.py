@@ -27,7 +27,7 @@ class Strict(BaseModel):
 
 
 class Named(Strict):
-    """It is full of people's names for things, which may look like numbers. So its YAML is read as text."""
+    """A model full of people's names for things, which may look like numbers. So its YAML is read as text."""
 
 
 class _KeyTwice(Exception):
@@ -35,7 +35,7 @@ class _KeyTwice(Exception):
 
 
 class _Loader(yaml.SafeLoader):
-    """Of two equal keys YAML and JSON keep the last, so a second `probing:` would silently undo the first."""
+    """Refuses a repeated key. YAML and JSON keep the last, so a second `probing:` would silently undo the first."""
 
     def compose_mapping_node(self, anchor: Any) -> yaml.MappingNode:
         node, seen = super().compose_mapping_node(anchor), set()

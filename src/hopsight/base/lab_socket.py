@@ -19,7 +19,7 @@ class LabError(Exception):
 
 @contextlib.contextmanager
 def address_in(folder: Path, name: str) -> Iterator[str]:
-    """One of them, by a name that is short enough however deep the folder is."""
+    """The address of a socket in the folder, by a name that is short enough however deep the folder is."""
     descriptor = os.open(folder, os.O_PATH)
     try:
         yield f"/proc/self/fd/{descriptor}/{name}"

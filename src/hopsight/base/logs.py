@@ -22,8 +22,8 @@ class _LossyStderr:
 
 
 def prepare_process(node: str) -> None:
-    """Logs go to stderr, one line each. SIGTERM and SIGINT raise SystemExit, so that `finally` blocks run.
-    An exception that ends any thread ends the process."""
+    """Sets up a node's logs and signals. Logs go to stderr, one line each. SIGTERM and SIGINT raise SystemExit, so that
+    `finally` blocks run. An exception that ends any thread ends the process."""
     import structlog
 
     structlog.configure(
@@ -49,7 +49,7 @@ def _end_for_thread(failed: threading.ExceptHookArgs) -> None:
 
 
 def end_process(part: str, error: BaseException | None) -> NoReturn:
-    """For a node whose thread or task has failed. Without that part it would seem to work, and not do so.
+    """Ends a node whose thread or task has failed. Without that part it would seem to work, and not do so.
 
     It ends at once, since the main thread may be waiting for that part. Every role may be killed at any moment.
     """

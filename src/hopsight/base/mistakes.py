@@ -71,7 +71,7 @@ class Source:
             return None
 
     def report(self, mistakes: Iterable[Mistake]) -> list[str]:
-        """One line for each, in the order of the file: `file:line: field: problem. Cure`."""
+        """A line for each mistake, in the order of the file: `file:line: field: problem. Cure`."""
         lines = []
         for mistake in mistakes:
             line, field = self._find(mistake.place)

@@ -22,7 +22,7 @@ Until = Annotated[str, typer.Option(help="Likewise; now by default.")]
 
 
 def hosts_given(hosts: list[str] | None, file: Path | None) -> list[str]:
-    """A hostfile's comments and its counts of slots are skipped."""
+    """The hosts on the command line and in the file. A hostfile's comments and its counts of slots are skipped."""
     if str(file) == "-":
         text = sys.stdin.buffer.read().decode("utf-8-sig", "surrogateescape")
     else:

@@ -61,7 +61,7 @@ _terminal = Console(highlight=False, soft_wrap=True)
 
 
 def say(*parts: str | Text) -> None:
-    """Names and notes come from outside, so nothing is read as markup."""
+    """Prints a line. Names and notes come from outside, so nothing is read as markup."""
     _terminal.print(Text.assemble(*(printable(part) if isinstance(part, str) else part for part in parts)))
 
 
@@ -94,7 +94,7 @@ def show_event(event: AlertEvent) -> None:
 
 
 def show_open_alerts(events: list[AlertEvent], mitigated: Mapping[str, str] = {}) -> None:
-    """Each as it is now, and who has it."""
+    """Prints each open alert as it is now, and who has it."""
     for alert in AlertState().followed_by(events).worst_first():
         for event in sorted(filter(None, (alert.claim, alert.acknowledgement)), key=lambda event: event.seq):
             show_event(event)
@@ -113,7 +113,7 @@ def _show_worst(alert: Alert) -> None:
 
 
 def show_notice(notice: Notice, word: str = "notice", as_json: bool = False) -> None:
-    """With the time at which it began, unless it is said to have changed or to be over."""
+    """Prints a notice, with the time at which it began unless it is said to have changed or to be over."""
     if as_json:
         # One write, since alerts are printed by another thread.
         print(json.dumps({word.replace(" ", "_"): notice.model_dump()}) + "\n", end="", flush=True)
@@ -132,7 +132,7 @@ class NoticeChanges:
         self._shown, self._as_json = {notice.subject: notice for notice in shown}, as_json
 
     def show(self, coverage: CoverageReport | None) -> None:
-        """None if no api node answers."""
+        """Prints what has changed. `coverage` is None if no api node answers."""
         if coverage and not coverage.stale:
             now = {notice.subject: notice for notice in coverage.notices}
             if coverage.blind:  # with every prober gone, no localizer says so
@@ -179,7 +179,8 @@ def _show_probes(event: Part) -> None:
 
 
 def show_unconfirmed(event: AlertEvent, as_json: bool) -> None:
-    """A program takes every line of the standard output for a confirmed event."""
+    """Prints an unconfirmed event. As JSON it goes to stderr, since a program takes every line of stdout for a
+    confirmed one."""
     if as_json:
         print(json.dumps({"unconfirmed": event.model_dump(mode="json")}), file=sys.stderr, flush=True)
     else:
@@ -187,7 +188,8 @@ def show_unconfirmed(event: AlertEvent, as_json: bool) -> None:
 
 
 def show_blind_spots(open_events: int, coverage: CoverageReport) -> None:
-    """An empty list of alerts is good news only for the switches that are watched."""
+    """Prints the suspects, and how much is not watched. An empty list of alerts is good news only for the switches that
+    are watched."""
     for suspect in coverage.suspects:
         say(_clock(time.time()), _state("suspect", 14), f"{suspect.switch}: {suspect.text}")
     if not open_events:

@@ -98,7 +98,8 @@ def import_netbox(
 
 
 def _was_taken_back(applied: Applied, apis: list[str] | None, config_file: Path) -> bool:
-    """By a restore of the ledger. What somebody has applied since stands until NetBox changes."""
+    """Whether a restore of the ledger has undone the last apply. What somebody has applied since stands until NetBox
+    changes."""
     with connect(apis, config_file) as client:
         present = client.topology().applied
     return not present or present.is_before(applied.number, applied.at)

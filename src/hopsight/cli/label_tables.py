@@ -58,7 +58,7 @@ def _outline(name: str) -> str:
 
 
 def _rows_of(file: Path) -> list[tuple[int, list[str]]]:
-    """Each with its line. Excel may write `sep=;` above them."""
+    """The table's rows, each with its line number. Excel may write `sep=;` above them."""
     text = re.sub(r'\A"?sep=.?"?[,;\t]*$', "", read_text(file), flags=re.MULTILINE)
     separator = max(SEPARATORS, key=text.lstrip().partition("\n")[0].count)
     reader = csv.reader(io.StringIO(text), delimiter=separator, skipinitialspace=True)

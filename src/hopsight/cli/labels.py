@@ -120,7 +120,7 @@ def _replace(
     apis: list[str] | None,
     config_file: Path,
 ) -> None:
-    """All of the labels change at once, or none does."""
+    """Replaces the labels with those keys, all at once or not at all."""
     from hopsight.api.client import Missing
     from hopsight.api.repair.client import RepairClient
     from hopsight.repair.schema import ImportCommit, ImportRequest, LabelRequest

@@ -122,7 +122,7 @@ def _show_listing(page: "OpenAlerts", as_json: bool) -> None:
 
 
 def _follow_alerts(client: "Client", cursor: str, as_json: bool) -> None:
-    """If the ledger goes back it says so, and lists the open alerts afresh."""
+    """Prints alerts as they come. If the ledger goes back it says so, and lists the open alerts afresh."""
     from hopsight.api.client import RETRY_PAUSE_S, ApiUnavailable, WentBack
     from hopsight.cli import display
 
@@ -141,7 +141,7 @@ def _follow_alerts(client: "Client", cursor: str, as_json: bool) -> None:
 
 
 def _show_unconfirmed(client: "Client", shown: list["AlertEvent"], as_json: bool) -> list["AlertEvent"]:
-    """Those that were decided while the ledger was away, but for the `shown`. Returns them all."""
+    """Prints the events decided while the ledger was away, except those already `shown`, and returns them all."""
     from hopsight.api.client import ApiUnavailable, Refused
     from hopsight.cli import display
 

@@ -221,7 +221,8 @@ def _required(last_probe: int | None) -> int:
 
 
 def _last_archived_probe(config: Config) -> int | None:
-    """A slow archive is waited for, since it may hold the highest."""
+    """The highest probe ID in the archive, if it can be read. A slow archive is waited for, since it may hold the
+    highest."""
     from hopsight.ledger.store.backup import last_archived_probe
 
     (notice := threading.Timer(SLOW_ARCHIVE_S, typer.echo, [WAITING], {"err": True})).start()

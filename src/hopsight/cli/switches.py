@@ -40,7 +40,7 @@ class _Printer:
 
     @cached_property
     def _by_hostname(self) -> dict[str, list[str]]:
-        """Each switch is there by its whole name, and without its domain."""
+        """The switches that a hostname may mean, by their whole names and by those without their domains."""
         names = defaultdict[str, list[str]](list)
         for switch in self.described.switches:
             for form in _forms_of(switch.name):
@@ -154,7 +154,7 @@ def _forms_of(hostname: str) -> tuple[str, str]:
 
 
 def _chosen(described: "TopologyFile", path: Path, names: list[str]) -> list["Switch"]:
-    """All that have a mirror, without `names`."""
+    """The named switches; without `names`, all that have a mirror."""
     from hopsight.topology.watchable import some
 
     switches = {switch.name: switch for switch in described.switches}
@@ -169,7 +169,7 @@ def _chosen(described: "TopologyFile", path: Path, names: list[str]) -> list["Sw
 
 
 def _print_each(printer: _Printer, switches: list["Switch"]) -> dict[str, "Printout"]:
-    """All or none. The BadInput has a line for each switch that cannot be printed."""
+    """Every switch's printout, or none at all. The BadInput has a line for each switch that cannot be printed."""
     printouts, problems = {}, []
     for switch in switches:
         try:
@@ -198,7 +198,8 @@ def _suffix(system: System) -> str:
 
 
 def _write(folder: Path, systems: dict[str, System], printouts: dict[str, "Printout"]) -> None:
-    """No file takes its place until all have been written, so a disk that fills leaves the folder as it was."""
+    """Writes every switch's files. No file takes its place until all have been written, so a disk that fills leaves the
+    folder as it was."""
     with blaming(str(folder)):
         folder.mkdir(parents=True, exist_ok=True)
         with ExitStack() as drafts:
@@ -213,12 +214,12 @@ def _write(folder: Path, systems: dict[str, System], printouts: dict[str, "Print
 
 
 def _file_name(switch: str) -> str:
-    """A switch's name is any text, and may have a slash."""
+    """A switch's name, quoted as the name of a file. A switch's name is any text, and may have a slash."""
     return quote(switch, safe=" ")
 
 
 def _traffic_classes(probing: Probing, given: list[str]) -> dict[int, int]:
-    """By mark. None is guessed: only the switch knows where it puts a class's own DSCP."""
+    """The traffic class of each mark. None is guessed: only the switch knows where it puts a class's own DSCP."""
     classes = {}
     for label, _, number in (pair.rpartition("=") for pair in given):
         if label not in probing.classes or number not in TRAFFIC_CLASSES:

@@ -15,7 +15,8 @@ Row = dict[str, object]
 
 
 def printable(text: str) -> str:
-    """Control characters are spelt out, so that a note cannot steer the terminal, or begin a line of its own."""
+    """The text with its control characters spelt out, so that a note cannot steer the terminal or begin a line of its
+    own."""
     return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
 
 

@@ -39,7 +39,8 @@ class ChangedFile:
         self.filed = 0  # as `FileHistory.agrees_to`
 
     def look(self, record: Applied, file: Contents, files: Callable[[], dict[str, int]], now: float) -> None:
-        """Call it often. It may take seconds. `files` is as in `Transport`. Raises LedgerUnavailable or BadInput."""
+        """Applies a changed topology file once the other machines have it too. Call it often. It may take seconds.
+        `files` is as in `Transport`. Raises LedgerUnavailable or BadInput."""
         history = (
             self._history.after(record, file) if self._history else FileHistory.first(record, file, self._all_nodes)
         )
@@ -76,7 +77,8 @@ class ChangedFile:
             log.warning("a change of the topology file will go unseen if this node is down", reason=str(error))
 
     def _apply(self, record: Applied, fingerprint: int) -> None:
-        """Unless somebody has applied another since. Together with a changed configuration, it restarts the nodes."""
+        """Applies the file, unless somebody has applied another since. Together with a changed configuration, it
+        restarts the nodes."""
         config, ledger = self._config, self._ledger
         new, old = topology_cache.load(config), topologies.from_ledger(ledger.etcd, record.fingerprint)
         is_small = bool(old and is_small_step(old, new, config.probing.cell_size))
@@ -89,8 +91,8 @@ class ChangedFile:
 
 
 def lacking(files: dict[str, int], filed: int, all_analyzers: int) -> list[str] | None:
-    """Of the running nodes, those that keep a file from being applied: any prober that lacks it, and the analyzers that
-    do if they are over half. None while under half of all analyzers run, or a node has yet to say what it has."""
+    """The running nodes that keep a file from being applied: any prober that lacks it, and the analyzers that do if
+    they are over half. None while under half of all analyzers run, or a node has yet to say what it has."""
     analyzers = [label for label in files if label.startswith(ANALYZER)]
     if 2 * len(analyzers) < all_analyzers or not all(files.values()):
         return None

@@ -22,11 +22,11 @@ ArrayReader = Callable[[bytes], Any]
 
 
 class Unknown(NamedTuple):
-    """In place of a message, or an array, of a kind that only its sender has."""
+    """Stands for a message, or an array, of a kind that only its sender has."""
 
 
 class Readers(NamedTuple):
-    """For each of a sender's kinds, in the order in which it numbers them."""
+    """A reader for each of a sender's kinds, in the order in which it numbers them."""
 
     tuples: Sequence[TupleReader]
     arrays: Sequence[ArrayReader]
@@ -34,7 +34,7 @@ class Readers(NamedTuple):
 
 class Dialect:
     def __init__(self, modules: Iterable[ModuleType]) -> None:
-        """Its kinds are every NamedTuple and dtype that those modules define or import."""
+        """The dialect's kinds are every NamedTuple and dtype that those modules define or import."""
         named = sorted((item for module in modules for item in vars(module).items()), key=lambda item: item[0])
         self._tuples = {kind.__name__: kind for _, kind in named if isinstance(kind, type) and hasattr(kind, "_fields")}
         self._dtypes = {name: np.dtype(name) for name in PLAIN}
@@ -84,7 +84,7 @@ class Interpreter:
         return [self.own.id, theirs * (theirs in self._readers), len(description)], description
 
     def hear(self, peer: str, dialect: int, learnt: int, description: memoryview) -> Readers | None:
-        """None until the peer has described its dialect, which it does as soon as it hears ours."""
+        """The readers for a peer's messages; None until it has described its dialect, which it does on hearing ours."""
         self._peers[peer] = dialect, learnt
         if description and dialect not in self._readers:
             self._readers[dialect] = self.own.readers_of(description)

@@ -23,7 +23,7 @@ class Fetcher:
         self._asked: dict[int, tuple[Future[Version | None], float]] = {}
 
     def __call__(self, fingerprint: int) -> Version | None:
-        """None until it is ready."""
+        """Starts to fetch that version, and returns it once it is ready; None until then."""
         now = time.monotonic()
         self._asked = {each: asked for each, asked in self._asked.items() if now - asked[1] < UNCLAIMED_S}
         known = self._asked.pop(fingerprint, None)

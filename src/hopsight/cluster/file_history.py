@@ -32,8 +32,8 @@ class FileHistory(BaseModel, frozen=True):
 
     @classmethod
     def first(cls, record: Applied, file: Contents, all_nodes: Iterable[str]) -> "FileHistory":
-        """For a node that remembers nothing. If the files once held the cluster's topology, and now all hold one that
-        it has never had, then they were changed."""
+        """The history of a node that remembers nothing. If the files once held the cluster's topology, and now all hold
+        one that it has never had, then they were changed."""
         if not record.from_files or file.fingerprint in (record.fingerprint, *record.supersedes):
             return cls.begun(record, file)
         return cls.begun(record, Contents(record.fingerprint, ""))._with_file(record, file).awaiting(all_nodes)
@@ -47,8 +47,9 @@ class FileHistory(BaseModel, frozen=True):
         return is_same and self.repeats >= record.repeats
 
     def after(self, record: Applied, file: Contents) -> "FileHistory":
-        """The file must have been looked at after the record was read. If both have changed, their order is unknown,
-        and the record stands: unless it is just what this file held before."""
+        """The history after one more look at the ledger's record and at the file. The file must have been looked at
+        after the record was read. If both have changed, their order is unknown, and the record stands: unless it is
+        just what this file held before."""
         if self.is_of(record):
             return self._with_file(record, file)
         if record.is_before(self.number, self.at) and file.fingerprint == self.fingerprint:

@@ -32,7 +32,8 @@ class Versioned(NamedTuple):
 
 
 class VersionsHeld(NamedTuple):
-    """Between the probers and all nodes, as fingerprints: see rollout.py. It stands until the next."""
+    """The versions that a node holds, as fingerprints, told between the probers and all nodes: see rollout.py. It
+    stands until the next."""
 
     role: str
     current: int
@@ -45,7 +46,7 @@ def tagged(message: tuple, tag: int) -> tuple:
 
 
 def untagged(message: tuple) -> tuple[tuple, int]:
-    """With its tag."""
+    """The message without its wrapping, and its version's tag."""
     return (aged(message.message, message.age_s), message.tag) if isinstance(message, Versioned) else (message, 0)
 
 
@@ -58,7 +59,8 @@ class Holding(NamedTuple):
 
 
 def machine_of(localizer: str) -> str:
-    """A machine's first localizer has the name of its analyzer. The others are NAME/1, NAME/2 and so on."""
+    """The name of the analyzer on that localizer's machine. A machine's first localizer has the name of its analyzer.
+    The others are NAME/1, NAME/2 and so on."""
     return localizer.partition("/")[0]
 
 

@@ -83,8 +83,8 @@ class Liveness:
         self._sent, self._beat_at, self._counted_at = 0, -math.inf, -math.inf
 
     def meet(self, label: str) -> None:
-        """A peer that is new, or has moved. Only a localizer relaxes, and not with a prober, whose racks move by its
-        word. A cell's holders watch each other more closely: see localizer/cells/leadership.py."""
+        """Starts tracking a peer that is new or has moved. Only a localizer relaxes, and not with a prober, whose racks
+        move by its word. A cell's holders watch each other more closely: see localizer/cells/leadership.py."""
         roles = {each.partition("/")[0] for each in (label, self.label)}
         self._peers[label], self._beat_at = Peer(may_relax=LOCALIZER in roles and PROBER not in roles), -math.inf
 
@@ -92,8 +92,9 @@ class Liveness:
         return self._live.get(role, [])
 
     def awaits(self, role: str, now: float) -> bool:
-        """Whether one may still be there, live or not. One that hangs up is gone. One that falls silent is gone only
-        once this node has run for a while in touch with the ledger: after its own pause, or a cut, all seem dead."""
+        """Whether a node of that role may still be there, live or not. One that hangs up is gone. One that falls silent
+        is gone only once this node has run for a while in touch with the ledger: after its own pause, or a cut, all
+        seem dead."""
         peers = (peer for label, peer in self._peers.items() if label.partition("/")[0] == role)
         return any(peer.awaited_s > 0 and not self._passed_over(peer, now) for peer in peers)
 
@@ -137,11 +138,11 @@ class Liveness:
         return not (header.label.startswith(LOCALIZER) and self._passed_over(peer, now))
 
     def delay_s(self, header: Header, now: float) -> float:
-        """For a message that has just been believed."""
+        """How long a message that has just been believed was on its way."""
         return max(0.0, now - header.stamp - self._peers[header.label].lead_s)
 
     def beat(self, now: float, send_heartbeat: Callable[[str], None]) -> bool:
-        """If it is time, sends the heartbeats that are due and works out who is live. Returns whether it was."""
+        """Sends the heartbeats that are due and works out who is live, if it is time. Returns whether it was."""
         if now < self._beat_at:
             return False
         self._beat_at, self._live = now + HEARTBEAT_S / 4, {}

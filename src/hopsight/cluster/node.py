@@ -45,7 +45,8 @@ Tick = Callable[[list[tuple[str, tuple]]], float]
 
 
 def keep_freed_memory() -> None:
-    """Batches' arrays come and go many times a second; handing them back to the kernel costs page faults."""
+    """Tells malloc to keep what is freed. Batches' arrays come and go many times a second; handing them back to the
+    kernel costs page faults."""
     libc = ctypes.CDLL(None)
     libc.mallopt(M_MMAP_THRESHOLD, 32 << 20)
     libc.mallopt(M_TRIM_THRESHOLD, 256 << 20)
@@ -134,7 +135,8 @@ class Node:
         return Site.of(fabric, self._config.promise, self._config.probing, self._secret, self._config.alerting)
 
     def _prepare(self, fabric: Fabric) -> Version | None:
-        """None if this node must start over for it. Whoever applied it may have judged that by other settings."""
+        """Builds a version; None if this node must start over for it. Whoever applied it may have judged that by other
+        settings."""
         site = self._site_of(fabric)
         if has_same_frame(*(Division.of(each.fabric, each.graph, each.cells) for each in (self.site, site))):
             return self.versions.build(site)
@@ -142,7 +144,7 @@ class Node:
         return None
 
     def topologies_in_use(self) -> list[Fabric]:
-        """Those that other nodes may have to fetch because of this one. Any thread may ask."""
+        """The topologies that other nodes may have to fetch because of this one. Any thread may ask."""
         versions = self.versions.current, self.versions.held.get(self._rollout.wanted)
         return [version.site.fabric for version in versions if version]
 
@@ -191,12 +193,14 @@ class Node:
                 start_over(self._config)
 
     def _may_leave(self, finished: Callable[[], bool] | None) -> bool:
-        """There is no way back to the old topology, so it is not enough that its probers seem gone for a moment."""
+        """Whether to leave the old topology. There is no way back, so its probers must not just seem gone for a
+        moment."""
         has_finished = finished() if finished else not self.transport.live(PROBER)
         return has_finished and (self._role == PROBER or not self.transport.awaits(PROBER))
 
     def _wind_up(self) -> None:
-        """Ledger calls are answered in order, so the last seals and alerts are written once one more has returned."""
+        """Lets the last messages and writes go out before the process ends. Ledger calls are answered in order, so the
+        last seals and alerts are written once one more has returned."""
         time.sleep(LAST_MESSAGES_S)  # ZeroMQ sends from a thread of its own
         deadline, answers = time.monotonic() + LAST_CALLS_S, list[object]()
         for ledger_client in self._ledger_clients:
@@ -229,7 +233,7 @@ class Node:
         return received
 
     def _doze(self, until: float) -> list[tuple[str, tuple]]:
-        """Until then, or a message, or an answer from the ledger. A heartbeat is not worth a tick."""
+        """Sleeps until then, or a message, or an answer from the ledger. A heartbeat is not worth a tick."""
         while True:
             ready = dict(self._poller.poll(round(max(0.0, until - time.monotonic()) * 1000 + 0.4)))
             if answered := self._wake in ready:

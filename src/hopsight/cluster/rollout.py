@@ -43,7 +43,8 @@ class Rollout:
         self._preparing_s, self._awaited, self._began_at = 0.0, list[str](), math.inf
 
     def tick(self, received: list[tuple[str, tuple]], applied: int, now: float) -> None:
-        """`applied` is the fingerprint of the version that the cluster is to run; 0 if that is not of this base."""
+        """Takes in which versions the other nodes hold, and chooses the one to run. `applied` is the fingerprint of the
+        version that the cluster is to run; 0 if that is not of this base."""
         for sender, message in received:
             if isinstance(message, VersionsHeld):
                 self._said[message.role, sender] = message
@@ -70,7 +71,8 @@ class Rollout:
         self._announce(now)
 
     def _choose(self, applied: int, now: float) -> None:
-        """It gives up on a version that the ledger cannot give it, or that some node cannot get, for a newer one."""
+        """Picks the next version. A newer one replaces any that the ledger cannot give, or that some node cannot
+        get."""
         soonest = max(self._began_at, self._chosen_at) + REST_PER_PREPARING * self._turns_s  # if it is newly the first
         if self.wanted != self._versions.current.fingerprint and now < self._chosen_at + 2 * LONGEST_REST_S:
             self._rests_until = now + min(max(REST_PER_PREPARING * self._preparing_s, LEAST_REST_S), LONGEST_REST_S)
@@ -78,12 +80,13 @@ class Rollout:
             self.wanted, self._chosen_at = applied, now
 
     def _is_its_turn(self, waited_s: float) -> bool:
-        """To prepare a version that it has known of for so long."""
+        """Whether it is this node's turn to prepare a version that it has known of for so long."""
         nodes = [(role, name) for role in ROLES for name in self._peers.live(role)]
         return waited_s * len(nodes) >= self._turns_s * sum(node < (self._role, self._peers.name) for node in nodes)
 
     def _hold(self, needed: list[int], is_left_behind: bool, now: float) -> None:
-        """The most urgent come first. A node that lacks what half of the probers run waits for no turn."""
+        """Fetches the versions that are needed, and drops the others. The most urgent come first. A node that lacks
+        what half of the probers run waits for no turn."""
         versions = self._versions
         versions.held[versions.current.fingerprint] = versions.current  # a prober may change to one after a long pause
         self._needed_at |= dict.fromkeys([*needed, versions.current.fingerprint], now)
@@ -109,17 +112,19 @@ class Rollout:
         return None
 
     def _lacking(self, fingerprint: int) -> list[tuple[str, str]]:
-        """The other live nodes that have not said that they hold it."""
+        """The other live nodes that have not said that they hold that version."""
         others = {(role, name) for role in ROLES for name in self._peers.live(role)} - {(self._role, self._peers.name)}
         return sorted(node for node in others if node not in self._said or fingerprint not in self._said[node].held)
 
     def _is_ahead(self, now: float) -> bool:
-        """A node that has said nothing yet is taken to hold the base, as all do where nothing was ever applied."""
+        """Whether this node has just started on a version that others lack. A node that has said nothing yet is taken
+        to hold the base, as all do where nothing was ever applied."""
         is_new, current = now < self._began_at + LONGEST_WAIT_S, self._versions.current
         return is_new and any(current.tag or node in self._said for node in self._lacking(current.fingerprint))
 
     def _announce(self, now: float) -> None:
-        """Probers tell all, and the others tell the probers: at once if there is news or a node has come."""
+        """Says which versions this node holds. Probers tell all, and the others tell the probers: at once if there is
+        news or a node has come."""
         word = VersionsHeld(self._role, self._versions.current.fingerprint, self.wanted, sorted(self._versions.held))
         listeners = {role: self._peers.live(role) for role in (ROLES if self._role == PROBER else [PROBER])}
         if (word, listeners) != self._announced or now >= self._announced_at + ANNOUNCE_S:

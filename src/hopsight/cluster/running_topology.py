@@ -33,7 +33,7 @@ log = structlog.get_logger()
 
 class RunningTopology:
     def __init__(self, config: Config, ledger: Ledger, role: str, name: str) -> None:
-        """Without the ledger it starts on its own file, and may turn out to have begun wrongly."""
+        """Without the ledger the node starts on its own file, and may turn out to have begun wrongly."""
         self._config, self._ledger, self._role, self._name = config, ledger, role, name
         self._file, self._changed_file = CachedTopology(config), ChangedFile(config, ledger, role, name)
         self.fabric, self.dated = self._file.fabric, self._file.dated  # as at the start
@@ -47,7 +47,8 @@ class RunningTopology:
             self._start_on_applied()
 
     def _start_on_applied(self) -> None:
-        """A prober that only its own file suits waits a while for that to be applied."""
+        """Loads the topology that the ledger names. A prober that only its own file suits waits a while for that to be
+        applied."""
         deadline, fabric, known = time.monotonic() + ADMISSION_S, None, None
         while (record := self._read_record()) and time.monotonic() < deadline:
             if record != known:
@@ -103,12 +104,12 @@ class RunningTopology:
 
     @property
     def outdated(self) -> bool:
-        """It must start over, and has checked that it can."""
+        """Whether the node must start over, and has checked that it can."""
         return bool((last := self.applied) and last.fingerprint == self._can_start_on and self._must_start_over(last))
 
     @property
     def began_wrongly(self) -> bool:
-        """It has written nothing, and need wait for nobody before it starts over."""
+        """Whether the node is outdated and has written nothing, so that it need wait for nobody to start over."""
         return self.outdated and not self._is_confirmed
 
     def _must_start_over(self, record: Applied) -> bool:
@@ -117,7 +118,8 @@ class RunningTopology:
         return (record.fingerprint, record.base_of(record.fingerprint)) != (self.fabric.fingerprint, self.base)
 
     def confirm(self) -> None:
-        """Before any other call to the ledger, so that a stale file writes nothing. Raises LedgerUnavailable."""
+        """Checks the topology before any other call to the ledger, so that a stale file writes nothing. Raises
+        LedgerUnavailable."""
         if not self._is_confirmed:
             if (record := self._read_record()) and self._must_start_over(record):
                 raise LedgerUnavailable("this node started on a topology that has been replaced")
@@ -154,7 +156,8 @@ class RunningTopology:
             self._changed_file.look(record, file, files, now)
 
     def _could_start_on(self, fabric: Fabric | None) -> bool:
-        """With the configuration as it is now. A prober that the topology no longer has is meant to end."""
+        """Whether the node could start on that topology, with the configuration as it is now. A prober that the
+        topology no longer has is meant to end."""
         try:
             if not fabric:
                 raise BadInput("the ledger does not have the new one: apply it again")

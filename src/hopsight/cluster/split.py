@@ -22,7 +22,8 @@ class Split:
         self._last: tuple[int, float] | None = None  # the date of the view that was last read
 
     def is_outnumbered(self, now: float) -> bool:
-        """Call it at every tick. A node that reaches a prober and most of the analyzers has no need to look."""
+        """Whether a larger part of the cluster runs another topology. Call it at every tick. A node that reaches a
+        prober and most of the analyzers has no need to look."""
         self._now, analyzers = now, self._peers.live(ANALYZER)
         if 2 * len(analyzers) > len(self._config.analyzers) and self._peers.live(PROBER):
             self._last = None
@@ -33,7 +34,7 @@ class Split:
         return now - self._seen_at < FRESH_S and self._outranks_us(self._theirs)
 
     def _read(self, answer: tuple[Publication, int] | Exception) -> None:
-        """Only a view that has come since the last reading shows that its writer is at work."""
+        """Takes the ledger's view. Only one that has come since the last reading shows that its writer is at work."""
         self._is_reading, self._read_at = False, self._now
         if not isinstance(answer, Exception) and (view := answer[0].view):
             is_new = self._last not in (None, (view.after_revision, view.after_s))
@@ -42,7 +43,7 @@ class Split:
                 self._theirs, self._seen_at = set(view.nodes), self._now
 
     def _outranks_us(self, nodes: Collection[str]) -> bool:
-        """The probers may reach both groups."""
+        """Whether the group with those nodes ranks above ours. The probers may reach both groups."""
         analyzers, theirs = self._peers.live(ANALYZER), self._rank(nodes)
         ours = self._rank([*analyzers, *self._peers.live(PROBER)])
         return theirs[0] and not any(name in nodes for name in analyzers) and theirs > ours

@@ -34,7 +34,7 @@ RESERVE_EVERY_S = 15.0  # chosen: so that the probers together take epochs no fa
 
 
 class Asked(BaseModel):
-    """With neither a batch nor an event, it only asks whether the node stands in."""
+    """A request to an api node that stands in. With neither a batch nor an event, it only asks whether it does."""
 
     apis: list[str] = Field(description="all that the asker knows of")
     stamp: str | None = Field(None, description="of the rules by which a prober plans")
@@ -51,7 +51,7 @@ class Answer(BaseModel):
 
 
 class LedgerOrStandIn:
-    """It has all of the ledger's methods. Thread-safe."""
+    """Has all of the ledger's methods, and turns to the api nodes while that is away. Thread-safe."""
 
     def __init__(self, ledger: Ledger, config: Config) -> None:
         self._ledger, self._config = ledger, config
@@ -104,7 +104,8 @@ class LedgerOrStandIn:
     # For a localizer
 
     def maintenance(self) -> list[Maintenance]:
-        """The ledger would make its caller wait for seconds, and an alert behind it."""
+        """The maintenance, which fails at once while the api nodes stand in. The ledger would make its caller wait for
+        seconds, and an alert behind it."""
         if self._unconfirmed is not None:
             raise LedgerUnavailable("the api nodes stand in for the ledger")
         return self._ledger.maintenance()
@@ -128,7 +129,8 @@ class LedgerOrStandIn:
             raise
 
     def _join(self) -> None:
-        """The api nodes may be slower to, and a localizer that read the ledger without those alerts would fire anew."""
+        """Writes the alerts that were decided without the ledger into it. The api nodes may be slower to do so, and a
+        localizer that read the ledger without them would fire anew."""
         unjoined = self._unjoined
         events = [event for own in unjoined.values() for event in own]
         unconfirmed.join(self._ledger, sorted(events, key=lambda event: event.at))
@@ -157,7 +159,7 @@ class LedgerOrStandIn:
         self._unconfirmed = known
 
     def append_alert(self, event: AlertEvent, *conditions: Any) -> bool | Fenced:
-        """Without the ledger, the first api node decides between two writers."""
+        """Appends an event. Without the ledger, the first api node decides between two writers."""
         if self._unconfirmed is None:
             if (won := self._ledger.append_alert(event, *conditions)) is True and self._confirmed is not None:
                 self._confirmed = self._confirmed | {event.switch: event}

@@ -156,7 +156,8 @@ class Supervisor:
             self.start(*names)
 
     def pause(self, *names: str) -> None:
-        """Returns once they have stopped: the signal reaches one thread, and the others run on until that one does."""
+        """Pauses the nodes, and returns once they have stopped: the signal reaches one thread, and the others run on
+        until that one does."""
         with self._lock:
             self._send(signal.SIGSTOP, names)
             members = [process for group in self._members(self._keys(names)).values() for process in group]
@@ -203,11 +204,11 @@ class Supervisor:
         return {group.id: name for (name, _), group in self._groups.copy().items()}
 
     def cpu_seconds(self) -> dict[str, float]:
-        """For each role since the start, killed processes included."""
+        """The CPU time of each role since the start, killed processes included."""
         return self._by_role(self._cpu_by_process())
 
     def localizer_cpu_seconds(self) -> dict[str, float]:
-        """For each localizer process since the start, by the name of its log."""
+        """The CPU time of each localizer process since the start, by the name of its log."""
         used = self._cpu_by_process()
         return {f"{name}-{command}": used[name, command] for name, command in used if command.startswith("localizer")}
 

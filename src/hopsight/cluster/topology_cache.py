@@ -24,7 +24,7 @@ FOLDER = ".topologies"  # no node's name begins with a dot
 
 
 def _place_of(config: Config) -> Path | None:
-    """For the file as it is now. None if that is short, or cannot be read."""
+    """The cache's path for the topology file as it is now. None if that is short, or cannot be read."""
     try:
         text = config.topology.read_bytes()
     except OSError:
@@ -38,7 +38,8 @@ def _place_of(config: Config) -> Path | None:
 
 
 def _keep(config: Config, place: Path | None, fabric: Fabric) -> None:
-    """`place` is from before the file was read. A machine that cannot write there only starts more slowly."""
+    """Saves a built topology for the next start. `place` is from before the file was read. A machine that cannot write
+    there only starts more slowly."""
     if not place or place != _place_of(config):
         return
     with suppress(OSError):
@@ -51,7 +52,7 @@ def _keep(config: Config, place: Path | None, fabric: Fabric) -> None:
 
 
 def keeper(config: Config) -> Callable[[Fabric], None]:
-    """For one who is about to read the file."""
+    """A function that caches what is built from the file. Get it just before the file is read."""
     return partial(_keep, config, _place_of(config))
 
 

@@ -71,7 +71,8 @@ class Heard(NamedTuple):
 
 
 class Rank(NamedTuple):
-    """Of the nodes that share a topology. A file's date only breaks a tie: a rollback may bring back an old one."""
+    """The rank of the nodes that share a topology. A file's date only breaks a tie: a rollback may bring back an old
+    one."""
 
     is_at_work: bool
     analyzers: int
@@ -175,7 +176,8 @@ class Transport:
         }
 
     def send(self, role: str, name: str, message: tuple) -> None:
-        """A role reads the clock once, after `collect`, and the process may have been paused since."""
+        """Sends a message, aged by the time since `collect`: a role reads the clock only then, and may have been paused
+        since."""
         label, message = f"{role}/{name}", aged(message, time.monotonic() - self._collected_at)
         if label == self.label:
             self._own.append((name, message))

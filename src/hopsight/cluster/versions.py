@@ -27,7 +27,7 @@ class Version:
         return self._foldings[cell]
 
     def foldings(self) -> list[Folding]:
-        """As `foldings_of`."""
+        """Each cell's folding, as from `foldings_of`."""
         return [self.folding(cell) for cell in range(len(self.site.cells)) if len(self.site.cells) > 1]
 
     def reuse(self, old: "Version") -> None:
@@ -49,7 +49,7 @@ class Versions:
         self._renumberings: dict[tuple[int, int, int | None], Renumbering] = {}
 
     def build(self, site: Site) -> Version:
-        """It takes long, so call it from another thread than the node's."""
+        """Builds and prepares a version. That takes long, so call it from another thread than the node's."""
         version = Version(site, self.base)
         version.reuse(self.current)
         version.prepared = self.prepare(version)
@@ -64,7 +64,7 @@ class Versions:
             del self._renumberings[key]
 
     def between(self, source: Version, target: Version, cell: int | None = None) -> Renumbering:
-        """For the fleet's numbers, or for those of one cell's small fabric."""
+        """The renumbering between two versions, of the fleet or of one cell's small fabric."""
         cell = cell if len(source.site.cells) > 1 else None
         if found := self._renumberings.get(key := (source.fingerprint, target.fingerprint, cell)):
             return found
@@ -85,7 +85,8 @@ class Versions:
             _ = change.keeps_all, change.keeps_links, change.lacking_links
 
     def translate(self, message: Any, source: Version, target: Version, cell: int | None = None) -> Any:
-        """`cell` is needed for a message that has any of a cell's own numbers."""
+        """A message of one version of the topology, in another's numbers. `cell` is needed for a message that has any
+        of a cell's own numbers."""
         if source.fingerprint == target.fingerprint:
             return message
         changes = self.between(source, target), self.between(source, target, cell)

@@ -22,7 +22,7 @@ def leave_mark(etcd: Etcd) -> None:
 
 
 def revision_aged(etcd: Etcd, age_s: float) -> int:
-    """All that was written up to this revision is at least `age_s` old. 0 if nothing is known to be."""
+    """The revision up to which all that was written is at least `age_s` old. 0 if nothing is known to be."""
     marks = _marks_aged(etcd, age_s)
     return marks[-1].mod_revision if marks else 0
 

@@ -22,8 +22,9 @@ def apply(
     after: int = 0,
     from_files: bool = False,
 ) -> Applied | None:
-    """None if another was applied after the revision `since`. A repeat is only counted. Raises LedgerUnavailable.
-    `after` is the fingerprint of the topology before it, if this one is a small step from it."""
+    """Makes this the cluster's topology; None if another was applied after the revision `since`. A repeat is only
+    counted. Raises LedgerUnavailable. `after` is the fingerprint of the topology before it, if this one is a small step
+    from it."""
     fingerprint = fabric.fingerprint
     while True:
         topologies.store_step(etcd, fabric, after)
@@ -90,7 +91,7 @@ def settle(ledger: Ledger, by: str, own: Fabric | None, outdated: int = 0) -> Ap
 
 
 def _write(etcd: Etcd, record: Applied, since: int) -> bool:
-    """Its topology is listed again, or an archiver that has just taken it for old could still drop it."""
+    """Writes the record, and lists its topology again so that no archiver that took it for old can drop it."""
     key = keys.numbered(keys.TOPOLOGY, record.fingerprint)
     if not (listed := etcd.read(get(key))[0]):
         return False
@@ -100,7 +101,8 @@ def _write(etcd: Etcd, record: Applied, since: int) -> bool:
 
 
 def _descent(last: Applied | None, after: int, in_use: Sequence[int]) -> tuple[int, tuple[int, ...]]:
-    """Its base and steps. Those `in_use` stay among the steps, however many are applied before the probers change."""
+    """The base and the steps of a topology that is applied `after` another. Those `in_use` stay among the steps,
+    however many are applied before the probers change."""
     if not last or after != last.fingerprint:
         return after, ()
     steps = sorted(dict.fromkeys((*last.steps, after)), key=lambda each: each in (after, *in_use))

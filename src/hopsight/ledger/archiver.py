@@ -206,7 +206,8 @@ class Archiver:
                 self._drop_unlisted(now)
 
     def _drop_unlisted(self, now: float) -> None:
-        """A ledger that was restored from a backup does not list the files that were written after that.
+        """Deletes the files that the ledger does not list, once they have expired. A ledger that was restored from a
+        backup does not list the files that were written after that.
 
         Their names have only their writers' wall clocks, so all of them stay for a whole retention from the restore.
         While there is a younger one, which another cluster may have written before names had owners, none goes.
@@ -229,7 +230,7 @@ class Archiver:
             self._topologies.expire()  # only now, since one that a backup has as retired may have been used again since
 
     def _unlisted_since(self) -> float:
-        """By the archive's clock, when the ledger was founded or last lost writes."""
+        """When the ledger was founded or last lost writes, by the archive's clock."""
         since, loss = self._etcd.read(get(keys.UNLISTED_SINCE), get(keys.LOST))
         if since and not (loss and loss[0].mod_revision > since[0].mod_revision):
             return keys.number_held(since)
@@ -260,7 +261,8 @@ class Archiver:
         return self._etcd.txn(unchanged, [*_listing(segment), floor]).succeeded
 
     def _cut_short(self, segment: Segment, trimmed: int, unchanged: list[Message]) -> bool:
-        """For a file that was lost while it was being trimmed. The seals that are still in etcd go in the next."""
+        """Shortens the listing of a file that was lost during trimming. The seals that are still in etcd go in the
+        next."""
         lost = segment.model_copy(update={"last": trimmed, "written_to": segment.written_to or segment.last})
         no_further = holds_less_than(keys.TRIMMED, keys.digits(trimmed + 1))
         return self._etcd.txn([*unchanged, no_further], [*_unlisting(segment), *_listing(lost)]).succeeded

@@ -36,12 +36,9 @@ class Order:
 
 
 class Backlog:
-    """Thread-safe.
-
-    A writer does not know its seal's position: choosing one would make all analyzers race for the same key.
-    Readers work it out. Seals are trimmed oldest first, so those in etcd are always the last ones counted.
-    The writers' hints keep the search for new ones short, however many there are.
-    """
+    """Reads the seals in order. Thread-safe. A writer does not know its seal's position: choosing one would make all
+    analyzers race for the same key. Readers work it out. Seals are trimmed oldest first, so those in etcd are always
+    the last ones counted. The writers' hints keep the search for new ones short."""
 
     def __init__(self, etcd: Etcd) -> None:
         self._etcd = etcd
@@ -73,7 +70,8 @@ class Backlog:
         return order
 
     def _rest(self, start: int, count: int, after: int, revision: int) -> Iterator[Message]:
-        """The last part has no end: a writer's hint is too high once the ledger has gone back."""
+        """Reads the remaining entries, in parts. The last part has no end: a writer's hint is too high once the ledger
+        has gone back."""
         lows = [start, *range(start + HINTS_PER_READ, count, HINTS_PER_READ)]
         for low, high in zip_longest(lows, lows[1:]):
             yield from self._etcd.read(_with_hints(low, high, min_mod_revision=after + 1, revision=revision))[0]

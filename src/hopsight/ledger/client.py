@@ -105,7 +105,7 @@ class Ledger:
         self.etcd.close()
 
     def new_epoch(self, prober: str, used_up: int = 0) -> int:
-        """Never repeats, across all probers. The prober's earlier epochs can commit no more intents.
+        """Gives a prober an epoch that no prober has had. The prober's earlier epochs can commit no more intents.
 
         But an epoch that it has `used_up` stands, so that its last batches are not taken for abandoned.
         """
@@ -133,8 +133,9 @@ class Ledger:
                 return epoch
 
     def commit_intent(self, intent: Intent, stamp: str = "", *later: Intent) -> bool | Controls:
-        """True if the batch may be sent. False if its epoch is fenced, a later batch came first, or there is no room.
-        The present controls, if they are not those with that `stamp`, by which it was planned.
+        """Commits a batch before it is sent. True if the batch may be sent. False if its epoch is fenced, a later batch
+        came first, or there is no room. The present controls, if they are not those with that `stamp`, by which it was
+        planned.
 
         The `later` ones are the next of its epoch, and share its fate.
         """
@@ -170,7 +171,7 @@ class Ledger:
         return codec.decode_model(Applied, stored[0].value) if stored else None
 
     def applied_topology(self, known: Applied | None) -> Applied | None:
-        """As `read_applied`, but it costs the stores no commit while one of them still has what is `known`."""
+        """Reads as `read_applied` does, but costs the stores no commit while one of them still has what is `known`."""
         stored = self.etcd.call("KV/Range", rpc.RangeRequest(key=keys.APPLIED, serializable=True)).kvs
         return (
             known
@@ -193,7 +194,7 @@ class Ledger:
         return [OpenBatch(batch, abandoned=epoch_of(batch) not in epochs) for batch in batches]
 
     def read_intent(self, batch: int) -> Intent | None:
-        """None once the batch is sealed."""
+        """A batch's intent; None once the batch is sealed."""
         (stored,) = self.etcd.read(get(keys.numbered(keys.OPEN, batch)))
         return codec.decode_intent(stored[0].value) if stored else None
 
@@ -217,8 +218,9 @@ class Ledger:
     def append_alert(
         self, event: AlertEvent, generation: int | None = None, is_rise: bool = False, owner: Owner | None = None
     ) -> bool | Fenced:
-        """False unless `event.seq` follows the switch's last. False for a new alert, or one that `is_rise` to
-        critical, while its switch or its link's far end is in maintenance; or if that end is alerted for the link.
+        """Appends an event. False unless `event.seq` follows the switch's last. False for a new alert, or one that
+        `is_rise` to critical, while its switch or its link's far end is in maintenance; or if that end is alerted for
+        the link.
 
         Also false if the ledger is no longer in the `generation` in which the event before it was read.
         """
@@ -260,7 +262,7 @@ class Ledger:
         return _in_a_row(position, *self.etcd.read(_events_after(position, limit)))
 
     def alert_news(self, position: int, limit: int = ALERTS_PER_READ) -> tuple[list[AlertEvent], int, Lineage]:
-        """As `alerts_after`, with the feed's end and the lineage at the same moment."""
+        """What `alerts_after` gives, with the feed's end and the lineage at the same moment."""
         while True:
             events, counter, current = self.etcd.read(
                 _events_after(position, limit), get(keys.ALERT_COUNTER), get(keys.GENERATION)
@@ -319,7 +321,8 @@ class Ledger:
         return _revision_at(as_of, self.rollbacks.check().current)
 
     def _change_maintenance(self, switch: str, change: Message, as_of: int | None) -> list[Maintenance]:
-        """Only if there was no change after the moment `as_of`, by default the present. Returns what is in force."""
+        """Makes the change only if there was none after the moment `as_of`, by default the present. Returns what is in
+        force."""
         deadline, changed = self.etcd.deadline(), keys.named(keys.MAINTENANCE_CHANGED, switch)
         as_of = self.revision() if as_of is None else as_of
         untouched = unchanged_since(changed, self.revision_at(as_of))
@@ -337,7 +340,8 @@ class Ledger:
         self.etcd.txn([unchanged_since(key, revision)], [put(key, address.encode()), deadline])
 
     def members(self) -> dict[str, str]:
-        """Every node asks from time to time, so this is also when it looks for writes that the ledger has lost."""
+        """The registered nodes. Every node asks from time to time, so this is also when it looks for writes that the
+        ledger has lost."""
         members, current = self.etcd.read(get_under(keys.MEMBER), get(keys.GENERATION))
         self.rollbacks.lineage_of(current)
         return {keys.name_in(keys.MEMBER, member.key): member.value.decode() for member in members}
@@ -365,12 +369,13 @@ class Ledger:
         return _views_in(self.etcd.txn((), _GET_VIEWS))
 
     def read_present(self) -> tuple[Publication, int, Controls, Lineage]:
-        """As `read_coverage`, with the controls and the lineage. It is one commit, since the views age meanwhile."""
+        """What `read_coverage` gives, with the controls and the lineage. It is one commit, since the views age
+        meanwhile."""
         known, reply = self.controls.read_beside(*_GET_VIEWS, get(keys.GENERATION))
         return *_views_in(reply), known.controls, self.rollbacks.lineage_of(found(reply)[len(_GET_VIEWS)])
 
     def read_first_view(self) -> tuple[Publication, int]:
-        """As `read_coverage`, for the first cell alone."""
+        """What `read_coverage` gives, for the first cell alone."""
         reply = self.etcd.txn((), [get(keys.COVERAGE), get(keys.ALERT_COUNTER)])
         return _publication(reply), times_written(found(reply)[1])
 
@@ -396,7 +401,7 @@ def moment(generation: int, revision: int) -> int:
 
 
 def _revision_at(as_of: int, generation: Generation) -> int:
-    """Nothing that this generation has written can have been known at a moment in another."""
+    """The revision of a moment. Nothing that this generation wrote can have been known at a moment in another."""
     revision = as_of % (1 << REVISION_BITS)
     return revision if as_of == moment(generation.id, revision) else min(revision, generation.revision)
 

@@ -32,7 +32,7 @@ _IN_PLACE_OF_NEW_WORD = {"kind": "loss", "direction": "any", "severity": "critic
 
 
 def _compress(data: bytes) -> bytes:
-    """With a checksum, since etcd's database has none."""
+    """Compresses with a checksum, since etcd's database has none."""
     return zstandard.ZstdCompressor(_ZSTD_LEVEL, write_checksum=True).compress(data)
 
 
@@ -193,7 +193,7 @@ def _known_reasons(data: bytes) -> np.ndarray:
 
 @lru_cache(NOTICES_CACHED)
 def _known_notice(packed: bytes) -> Notice | None:
-    """None if it is of a kind that only a newer node has. Most stand unchanged in view after view."""
+    """Decodes a notice; None if only a newer node has its kind. Most stand unchanged in view after view."""
     try:
         return Notice(**msgpack.unpackb(packed))
     except ValidationError:

@@ -62,7 +62,7 @@ def unchanged(stamp: str) -> Message:
 
 
 class ControlStore:
-    """Thread-safe. Any method may raise LedgerUnavailable."""
+    """Reads and changes the controls in the ledger. Thread-safe. Any method may raise LedgerUnavailable."""
 
     def __init__(self, etcd: Etcd, witness: Witness | None = None) -> None:
         self._etcd, self._witness, self._lock = etcd, witness, threading.Lock()
@@ -74,7 +74,8 @@ class ControlStore:
         return self.read_beside()[0].controls
 
     def read_beside(self, *gets: Message) -> tuple[KnownControls, Message]:
-        """With a reply that begins with the answers to `gets`, as of the same moment. Usually it takes one commit."""
+        """The controls, and a reply that begins with the answers to `gets` at the same moment. Usually it takes one
+        commit."""
         for _ in range(MOST_STEPS):
             known = self._known
             reply = self._etcd.txn(_all_known(known), [*gets, get_under(keys.RULES_IN_DOUBT), get(keys.GENERATION)])
@@ -96,12 +97,12 @@ class ControlStore:
         return [unchanged(stamp), unchanged(self._known.controls.stamp), written(keys.RULES_IN_DOUBT, 0)]
 
     def last_changes(self, controls: Controls) -> list[Change]:
-        """Those that led to these controls, the newest first."""
+        """The changes that led to these controls, the newest first."""
         return _changes_in(*self._etcd.read(_log_before(controls)))[::-1]
 
     def change(self, change: Change, since: int) -> Controls | None:
-        """None if one that bears on it was asked for after the revision `since`. That stands: this request may have
-        waited at a paused node, while its client went on at another. Raises TooManyRules."""
+        """Makes a change; None if one that bears on it was asked for after the revision `since`. That stands: this
+        request may have waited at a paused node, while its client went on at another. Raises TooManyRules."""
         deadline = self._etcd.deadline()
         while True:
             known, epoch = self.read_beside()[0], LastEpoch.read(self._etcd).number
@@ -186,6 +187,7 @@ def _changes_in(stored: Sequence[Message]) -> list[Change]:
 
 
 def _repeat_key(change: Change) -> bytes:
-    """The same for all that ask the same, so a timer that repeats its request takes no more room."""
+    """The key for a repeated request. All that ask the same share it, so a timer that repeats its request takes no more
+    room."""
     asked = change.model_dump_json(include={"action", "places"})
     return keys.named(keys.CONTROLS_REPEAT, hashlib.sha256(asked.encode()).hexdigest()[:16])

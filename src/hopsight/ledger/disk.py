@@ -15,7 +15,7 @@ CHECK_S, HUNG_S = 2.0, 10.0
 
 
 def sync(path: Path) -> None:
-    """For a file, its contents; for a folder, the names in it."""
+    """Makes a file's contents durable, or the names in a folder."""
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
@@ -33,7 +33,7 @@ def hand_over(path: Path) -> None:
 
 
 def make_folder(path: Path) -> None:
-    """And those that lead to it, each handed over."""
+    """Makes the folder and any missing parents, and hands each over to its owner."""
     for folder in (*reversed(path.parents), path):
         if not folder.exists():
             folder.mkdir(0o700 if folder == path else 0o777, exist_ok=True)
@@ -50,7 +50,8 @@ def unless_unreadable() -> Iterator[None]:
 
 
 def names_in(folder: Path) -> list[str]:
-    """None if it does not exist. A name is listed even if its file is damaged, and `Path.exists` would raise."""
+    """The names in a folder, or none if it does not exist. A name is listed even if its file is damaged, and
+    `Path.exists` would raise."""
     try:
         return os.listdir(folder)
     except (FileNotFoundError, NotADirectoryError):

@@ -100,7 +100,7 @@ def digits(number: int) -> bytes:
 
 
 def checked_digits(number: int) -> bytes:
-    """For a key under CHECKED."""
+    """A number with its checksum, as the value of a key under CHECKED."""
     return with_checksum(digits(number))
 
 
@@ -130,5 +130,5 @@ def number_held(key_values: Sequence[Message]) -> int:
 
 
 def value_held(key_values: Sequence[Message]) -> bytes:
-    """Empty if the key does not exist."""
+    """The value that was read for a key; empty if the key does not exist."""
     return key_values[0].value if key_values else b""

@@ -77,8 +77,8 @@ def rank_after(highest: Rank, epoch: int, revision: int) -> Rank:
 
 
 def worth_keeping(changes: Sequence[RankedChange], present: Controls, whole: Sequence[Rank]) -> list[RankedChange]:
-    """Of each setting: its last change, its last end, and the change that it is signed by. Those of the ranks `whole`
-    are kept too, for the log's sake."""
+    """The changes to remember for each setting: its last, its last end, and the one that it is signed by. Those of the
+    ranks `whole` are kept too, for the log's sake."""
     signed = {(rule.scope, rule.name, rule.kind): rule.at for rule in present.rules}
     signed |= {PAUSE: present.paused.at} if present.paused else {}
     changed, ended, kept = set[Setting](), set[Setting](), []
@@ -108,7 +108,8 @@ def _settings(change: Change) -> list[Setting]:
 
 
 def _outranking(change: RankedChange, ranks: dict[Setting, Rank]) -> Iterator[RankedChange]:
-    """A lift may come in several parts, since at each place it spares the kinds of rule that were set later."""
+    """The parts of a change that no later one has overruled. A lift may come in several parts, since at each place it
+    spares the kinds of rule that were set later."""
     overruled = {setting for setting in _settings(change) if ranks.get(setting, UNRANKED) >= change.rank}
     if not (change.places or overruled):
         yield change.model_copy(update={"made_again": True})

@@ -18,7 +18,8 @@ class MayBorrow(LedgerUnavailable):
 
 
 def reserve_epoch(etcd: Etcd, least: int) -> int:
-    """One that no prober is ever given. It has no fence, so it can commit no intent. Raises LedgerUnavailable."""
+    """Reserves an epoch that no prober is ever given. It has no fence, so it can commit no intent. Raises
+    LedgerUnavailable."""
     while True:
         last = epochs.LastEpoch.read(etcd)
         if etcd.txn([last.unchanged], [epochs.raising_to(epoch := max(last.number + 1, least))]).succeeded:
@@ -26,7 +27,7 @@ def reserve_epoch(etcd: Etcd, least: int) -> int:
 
 
 def among(etcd: Etcd, unfenced: set[int]) -> set[int]:
-    """Those of the epochs in which batches were lent. Raises LedgerUnavailable."""
+    """The unfenced epochs in which batches were lent. Raises LedgerUnavailable."""
     some = sorted(unfenced)[:MAX_TXN_OPS]
     marks = etcd.read(*(get(keys.numbered(keys.LENT, epoch)) for epoch in some)) if some else []
     return {epoch for epoch, mark in zip(some, marks, strict=True) if mark}

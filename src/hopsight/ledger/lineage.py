@@ -100,7 +100,7 @@ class Lineage:
 
 
 def position_in(cursor: str) -> int:
-    """In whatever generation."""
+    """The position that a cursor names, in whatever generation."""
     return _marks(cursor)[0][0]
 
 

@@ -14,7 +14,7 @@ from hopsight.ledger.etcd.calls import Choice, Etcd, Message, found, get, holds_
 def write_as(
     owner: Owner | None, etcd: Etcd, choices: Sequence[Choice], otherwise: Sequence[Message]
 ) -> Message | Fenced:
-    """As `Etcd.first_of`, unless the cell has a later owner. A write that is no owner's is never fenced."""
+    """Writes as `Etcd.first_of` does, unless the cell has a later owner. A write that is no owner's is never fenced."""
     if owner is None:
         return etcd.first_of(choices, otherwise)
     key = keys.numbered(keys.OWNER, owner.cell)

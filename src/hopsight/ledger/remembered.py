@@ -61,7 +61,7 @@ class Memory:
 
     @classmethod
     def decode(cls, data: bytes, is_outdated: bool = False) -> "Memory | None":
-        """None if it is damaged or of a later version. A localizer then starts as on a new ledger."""
+        """Decodes a record; None if it is damaged or of a later version. A localizer then starts as on a new ledger."""
         try:
             fields = codec.unpack(data, "version names facts addresses racks")
         except LedgerUnavailable:
@@ -79,7 +79,7 @@ class MemoryWrites:
         self._sent: dict[str, tuple[bytes, float]] = {}  # the same, should the transaction under way succeed
 
     def puts(self, cell: str, record: bytes) -> list[Message]:
-        """For the transaction that stores the cell's view. If that succeeds, call `confirm`."""
+        """The writes to add to the transaction that stores the cell's view. If that succeeds, call `confirm`."""
         self._sent[cell] = last, at = self._written.pop(cell, (b"", -math.inf))
         if not record or (record == last and time.monotonic() < at + REWRITE_S):
             return []
@@ -121,8 +121,8 @@ def read_memories(etcd: Etcd) -> list[Memory]:
 
 
 def _from_old_view(view: Sequence[Message], listing: Sequence[Message]) -> list[Memory]:
-    """Before there was such a record, the view said which mirrors worked and which switches were off. A second key
-    listed each switch as "name address"."""
+    """Reads the form from before there was such a record, when the view said which mirrors worked and which switches
+    were off. A second key listed each switch as "name address"."""
     if not (view and listing and codec.is_intact(view[0].value) and codec.is_intact(listing[0].value)):
         return []
     coverage, (topology, listed) = codec.decode_coverage(view[0].value), codec.unpack(listing[0].value)["items"]

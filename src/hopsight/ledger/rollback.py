@@ -74,9 +74,9 @@ def _try_to_note(
     after: int = 0,
     sure: Reached | None = None,
 ) -> int | None:
-    """The ledger may have forgotten epochs, and so probe IDs. It cannot know how far each prober had got in its epoch,
-    so all must take a new one. Its view of coverage is old, and must not pass for the present.
-    """
+    """Begins a generation that records a loss of writes; None if another node came first. The ledger may have forgotten
+    epochs, and so probe IDs. It cannot know how far each prober had got in its epoch, so all must take a new one. Its
+    view of coverage is old, and must not pass for the present."""
     known = epochs.LastEpoch.read(etcd)
     last = epochs.past_any_lost(max(known.number, last_epoch))
     changes = [
@@ -99,7 +99,7 @@ def _begin(
     after: int = 0,
     sure: Reached | None = None,
 ) -> bool:
-    """False if the generation is no longer `current`, or an epoch was taken or a feed grew meanwhile.
+    """Begins a generation; False if the last is no longer `current`, or an epoch was taken or a feed grew meanwhile.
 
     If the feeds may have grown since they went back, it begins at the ends that are `sure` to be from before that.
     """
@@ -136,7 +136,7 @@ class Rollbacks:
         self._is_compared, self._start = False, secrets.token_hex(8)
 
     def keep_ends(self) -> None:
-        """For one thread, which may wait for the disk."""
+        """Notes on disk how far the feeds have got. Call it from one thread, which may wait for the disk."""
         if self._reached_file:
             reached, unchanged = self._compare_ends()
             mark = reached._replace(marks=max(reached.marks, self._reached.marks) + 1)
@@ -164,11 +164,13 @@ class Rollbacks:
                 log.error(UNNOTED_RESTORE)
 
     def check(self) -> Lineage:
-        """As of a moment during the call. First notes a loss that this client has seen, and the stores could not."""
+        """The lineage at a moment during the call. First notes a loss that this client has seen, and the stores could
+        not."""
         return self.lineage_of(*self._etcd.read(get(keys.GENERATION)))
 
     def lineage_of(self, current: Sequence[Message]) -> Lineage:
-        """As `check`, for one who has just read `keys.GENERATION`. If that has changed since, it is a later one."""
+        """Does what `check` does, for a caller that has just read `keys.GENERATION`. If that has changed since, it is a
+        later one."""
         if self._reached_file and not self._is_compared:
             self._compare_ends()
             return self.check()
@@ -206,7 +208,7 @@ def _decode(records: Sequence[Message], noted: Sequence[Message]) -> tuple[Linea
 
 
 def _unnoted_founding(lineage: Lineage, founding: int) -> tuple[int, str] | None:
-    """As `_unnoted_loss`, for a client whose last ledger began with the generation `founding`."""
+    """What `_unnoted_loss` gives, for a client whose last ledger began with the generation `founding`."""
     is_known = lineage.has(founding) or any(each.lost for each in lineage.after(founding))
     return None if is_known else (founding, FOUNDED_ANEW)
 

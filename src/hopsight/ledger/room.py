@@ -34,7 +34,7 @@ class Room:
     shortage: str | None = None  # why seals are brief, likewise
 
     def fullness(self, limits: Archive) -> float:
-        """Probing stops at 1."""
+        """How full the ledger is. Probing stops at 1."""
         backlog = max(self.backlog_bytes / (limits.backlog_mb << 20), self.unarchived_seals / limits.backlog_seals)
         return max(backlog, self.used_bytes / MOST_BYTES)
 
@@ -72,7 +72,8 @@ def measure_room(etcd: Etcd, limits: Archive, is_outside: bool = False) -> Room:
 
 
 class Compactor:
-    """For an etcd that someone else runs, which by default keeps every old revision. If it compacts, this need not.
+    """Compacts an etcd that someone else runs, which by default keeps every old revision. If it compacts, this need
+    not.
 
     A compaction takes the old revisions of all keys. So an etcd that may have others' keys is never compacted, and
     probing gives way if it fills up. Each compaction takes the older half of the history.
@@ -83,7 +84,7 @@ class Compactor:
         self._revisions, self._due_at = deque[int](maxlen=MOST_MARKS), 0.0  # one for each HISTORY_S
 
     def step(self) -> None:
-        """Raises LedgerUnavailable."""
+        """Compacts an etcd that has only hopsight's keys, when that is due. Raises LedgerUnavailable."""
         if self._is_shared or time.monotonic() < self._due_at:
             return
         outside = (b"\0", keys.ROOT), (end_of(keys.ROOT), b"\0")

@@ -80,12 +80,14 @@ class Scan:
         return self._stack.enter_context(table_of(self._spans, self._open, schema, decode))
 
     def _is_kept(self, segment: Segment) -> bool:
-        """An unlisted file has only the wall clock's time in its name, and the archive's clock may be far behind."""
+        """Whether a file is still within its retention. An unlisted file has only the wall clock's time in its name,
+        and the archive's clock may be far behind."""
         now = self._clock if segment.spans else max(self._clock, time.time())
         return not segment.is_older_than(self._retention_days, now)
 
     def _find_gaps(self, ordered: list[Segment]) -> None:
-        """What came before a file may have expired, unless an older one is kept. A newer is of a new ledger."""
+        """Notes a hole wherever positions are missing between two files. What came before a file may have expired,
+        unless an older one is kept. A newer is of a new ledger."""
         reached, kept_since = 0, math.inf
         for segment in ordered:
             if segment.first > reached + 1 and kept_since <= segment.archived_at + CLOCKS_APART_S:
@@ -94,7 +96,8 @@ class Scan:
             kept_since = min(kept_since, segment.archived_at if self._is_kept(segment) else math.inf)
 
     def _find_gaps_before_unlisted(self, known: list[Segment]) -> None:
-        """A restored ledger uses their positions again, so only a file that is no newer can be what came before."""
+        """Notes the holes before the files that a restored ledger does not list. A restored ledger uses their positions
+        again, so only a file that is no newer can be what came before."""
         firsts, lasts, times = np.array([(s.first, s.last, int(s.archived_at)) for s in known]).reshape(-1, 3).T
         are_kept = np.array([self._is_kept(segment) for segment in known], bool)
         for segment in filter(self._is_kept, self._unlisted):
@@ -118,7 +121,7 @@ class Scan:
         return content.getvalue()
 
     def _repeated(self, segment: Segment, data: bytes) -> set[int]:
-        """Those of its batches that are counted in another file."""
+        """The batches of a file that are counted in another."""
         own = _batches_in(data) if self._unlisted else {}
         if segment.spans:
             others = self._unlisted if not all(own.values()) else []
@@ -151,7 +154,7 @@ class Scan:
 
 
 def _batches_in(data: bytes) -> dict[int, bool]:
-    """For each, whether its prober reported on it."""
+    """For each batch in a file, whether its prober reported on it."""
     rows = pq.ParquetFile(pa.BufferReader(data)).read(["batch", "usual"], use_threads=False).to_pydict()
     return {batch: usual != Outcome.insufficient_evidence for batch, usual in zip(*rows.values(), strict=True)}
 

@@ -69,7 +69,8 @@ def decode(stored: bytes) -> Fabric:
 
 
 def store(etcd: Etcd, fingerprint: int, encoded: bytes) -> None:
-    """Unless the ledger has it. The list of its parts is written last, so a reader finds all of them or none."""
+    """Stores a topology, unless the ledger has it. The list of its parts is written last, so a reader finds all of them
+    or none."""
     key = keys.numbered(keys.TOPOLOGY, fingerprint)
     if etcd.read(get(key, keys_only=True))[0]:
         return
@@ -82,7 +83,8 @@ def store(etcd: Etcd, fingerprint: int, encoded: bytes) -> None:
 
 
 def store_step(etcd: Etcd, fabric: Fabric, after: int) -> None:
-    """As `store`. `after` is the fingerprint of a topology that is much like it, or 0."""
+    """Stores a topology, if possible as a difference. `after` is the fingerprint of a topology that is much like it, or
+    0."""
     key = keys.numbered(keys.TOPOLOGY, fabric.fingerprint)
     own, before = etcd.read(get(key, keys_only=True), get(keys.numbered(keys.TOPOLOGY, after)))
     if own:
@@ -119,8 +121,8 @@ def from_archive(archive: Archive, fingerprint: int) -> Fabric | None:
 
 
 def store_unstored(etcd: Etcd, path: Path) -> int:
-    """So that the plans of a release that stored no topology no longer depend on the file. A new ledger has none.
-    Returns its fingerprint, or 0."""
+    """Stores the file as an early release numbered it, so that its plans no longer depend on the file. A new ledger has
+    none. Returns its fingerprint, or 0."""
     if times_written(etcd.read(get(keys.SEAL_COUNTER))[0]) and (fabric := load_unstored(path)):
         store(etcd, fabric.fingerprint, encode(fabric))
         return fabric.fingerprint
@@ -150,7 +152,7 @@ def _columns_of(whole: int, read: Callable[[int], bytes | None]) -> Columns | No
 
 
 def _read_file(archive: Archive, fingerprint: int) -> bytes | None:
-    """None also if it is damaged, so that only the probes of its time go without."""
+    """A topology's file; None if it is missing or damaged, so that only the probes of its time go without."""
     try:
         stored = archive.read_file(_file_of(fingerprint))
     except ArchiveUnavailable as trouble:
@@ -169,7 +171,7 @@ def _parts_of(fingerprint: int) -> bytes:
 
 
 def _read(etcd: Etcd, fingerprint: int) -> bytes | None:
-    """A difference stands in the place of the list of parts."""
+    """A topology's stored bytes, or None. A difference stands in the place of the list of parts."""
     (listed,) = etcd.read(get(keys.numbered(keys.TOPOLOGY, fingerprint)))
     if listed and _against(listed[0].value):
         return bytes(listed[0].value)
@@ -178,7 +180,7 @@ def _read(etcd: Etcd, fingerprint: int) -> bytes | None:
 
 
 class TopologyArchiver:
-    """Any number may run at once."""
+    """Copies topologies to the archive. Any number may run at once."""
 
     def __init__(self, etcd: Etcd, index: ArchiveIndex) -> None:
         self._etcd, self._index = etcd, index
@@ -187,7 +189,8 @@ class TopologyArchiver:
         self._reread_at = time.monotonic()
 
     def step(self) -> None:
-        """A topology leaves the ledger only just after its file has been read back. Raises LedgerUnavailable."""
+        """Moves old topologies to the archive. A topology leaves the ledger only just after its file has been read
+        back. Raises LedgerUnavailable."""
         listed, seals, applied = self._etcd.read(
             get_under(keys.TOPOLOGY, keys_only=True), get(keys.SEAL_COUNTER), get(keys.APPLIED)
         )
@@ -225,8 +228,8 @@ class TopologyArchiver:
             raise failed.popitem()[1]
 
     def _copy(self, identity: str, fingerprint: int, unfiled: Container[int] = ()) -> int | None:
-        """As `_against`; None if it failed. A whole file is never replaced by a difference: others may need it.
-        A difference from one that is `unfiled` is written whole."""
+        """Copies a topology to its file, and returns what `_against` does; None if that failed. A whole file is never
+        replaced by a difference: others may need it. A difference from one that is `unfiled` is written whole."""
         archive, stored = self._index.archive, _read(self._etcd, fingerprint)
         if not (stored and codec.is_intact(stored)):
             return None

@@ -16,7 +16,7 @@ NO_RECORD = -1  # the witness of a position beyond the feed's end
 
 
 def of_event(event: AlertEvent) -> int:
-    """Only of the fields that read the same in every release."""
+    """A checksum of those fields of an event that read the same in every release."""
     return zlib.crc32(f"{event.switch} {event.seq} {event.at!r}".encode())
 
 
@@ -49,7 +49,8 @@ class Cursors:
         return is_known or not self._read_witness or witness_in(cursor) is None
 
     def position(self, lineage: Lineage, feed: Feed, cursor: str) -> int:
-        """As `Lineage.position`. Unless a noted loss ended the cursor's generation, none of that is sure to stand."""
+        """A cursor's position, as from `Lineage.position`, if its witness still fits. Unless a noted loss ended the
+        cursor's generation, none of that is sure to stand."""
         witness, generation = witness_in(cursor), generation_in(cursor)
         is_noted = any(following.lost for following in lineage.after(generation)[:1])
         if witness is None or is_noted or self._witness_at(lineage, feed, position_in(cursor)) in (None, witness):

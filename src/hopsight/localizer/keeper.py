@@ -25,13 +25,13 @@ class Observer(Protocol):
     def recall(self, facts: np.ndarray, began_at: float) -> None: ...
 
     def note(self, facts: np.ndarray, now: float) -> bool:
-        """Updates them, and returns whether probes are passing. A fact ends only on evidence against it."""
+        """Updates the facts, and returns whether probes are passing. A fact ends only on evidence against it."""
         ...
 
 
 class Keeper:
     def __init__(self, site: Site, ledger_client: LedgerClient, switches: np.ndarray | None = None) -> None:
-        """It takes in the facts of all the site's switches, and hands out those of `switches`; by default of all."""
+        """Takes in the facts of all the site's switches, and hands out those of `switches`; by default of all."""
         self._fabric, self._ledger_client = (fabric := site.fabric), ledger_client
         self._own = np.arange(len(fabric)) if switches is None else switches
         self._names = [fabric.names[switch] for switch in self._own.tolist()]
@@ -43,7 +43,8 @@ class Keeper:
         self._due_at = math.inf
 
     def begin(self, observer: Observer, now: float) -> None:
-        """Call it whenever the localizer starts afresh. Others may have seen more meanwhile, so the ledger is asked."""
+        """Starts recalling the facts. Call it whenever the localizer starts afresh. Others may have seen more
+        meanwhile, so the ledger is asked."""
         self._observer, self._began_at, self._due_at, self._has_recalled = observer, now, now, False
 
     def tick(self, now: float) -> None:
@@ -63,7 +64,8 @@ class Keeper:
                 self.take_in(answer)
 
     def take_in(self, memories: list[Memory]) -> None:
-        """The last record that names a switch stands. But what this process saw itself is newer than a backup."""
+        """Takes in the facts that the ledger holds. The last record that names a switch stands. But what this process
+        saw itself is newer than a backup."""
         fabric, reached = self._fabric, self._facts & Fact.reached.value
         for memory in memories:
             if memory.is_outdated and self._has_watched:
@@ -78,7 +80,7 @@ class Keeper:
         self._observer.recall(self._facts, self._began_at)
 
     def hand_out(self) -> bytes:
-        """For `Coverage.memory`. Empty until the ledger's record has been read, lest that be replaced by less."""
+        """The record for `Coverage.memory`; empty until the ledger's is read, lest that be replaced by less."""
         if self._has_recalled and not self._record:
             own = self._own
             self._record = Memory(self._names, self._facts[own], self._fabric.address[own], self._racks[own]).encode()

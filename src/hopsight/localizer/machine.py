@@ -23,7 +23,7 @@ log = structlog.get_logger()
 
 
 def processes(config: Config, analyzer: str) -> int:
-    """Those that the configuration lists; or else what the fabric needs, on at most half of this machine's cores."""
+    """How many localizers to run: as configured, or else what the fabric needs, on at most half of the cores."""
     own, cell_size = config.analyzers[analyzer], config.probing.cell_size
     if own.more_localizers is not None or not cell_size or not _has_room_above(own.localizer):
         return len(own.localizers)
@@ -33,7 +33,8 @@ def processes(config: Config, analyzer: str) -> int:
 
 
 def _has_room_above(service: Service) -> bool:
-    """Behind a mapping of ports, the others would not be mapped."""
+    """Whether further localizers can use the ports above this one. Behind a mapping of ports, the others would not be
+    mapped."""
     return _port(service.reach) == _port(service.listen)
 
 
@@ -58,8 +59,8 @@ def take_unlisted_port(config: Config, localizer: str) -> bool:
 
 
 def run(config: Config, analyzer: str, count: int) -> None:
-    """Until SIGTERM. A process that dies is started again alone. One that refuses its settings ends them all, unless
-    the file does not list it: then its port is taken, and the others do its work."""
+    """Runs the localizers until SIGTERM. A process that dies is started again alone. One that refuses its settings ends
+    them all, unless the file does not list it: then its port is taken, and the others do its work."""
     children = {number: _start(config, analyzer, number) for number in range(count)}
     try:
         while True:
@@ -81,7 +82,7 @@ def run(config: Config, analyzer: str, count: int) -> None:
 
 
 def _start(config: Config, analyzer: str, number: int) -> "subprocess.Popen[bytes]":
-    """The child is killed if this process is, or it would keep its port from the next."""
+    """Starts a further localizer. The child is killed if this process is, or it would keep its port from the next."""
     command = ["localizer", analyzer, "--config", str(config.path), "--process", str(number)]
     prctl = ctypes.CDLL(None).prctl
     return subprocess.Popen(

@@ -94,15 +94,15 @@ class LocalizerNode:
                 seat.prepare(version)
 
     def wakes_for_messages(self) -> bool:
-        """Waking is much of a quiet node's cost. For a standby, and with several cells, it is enough to read the
-        messages at each pass."""
+        """Whether a message should wake this node at once. Waking is much of a quiet node's cost. For a standby, and
+        with several cells, it is enough to read the messages at each pass."""
         return bool(self.owned()) and not self._gather_s
 
     def owned(self) -> list[int]:
         return [number for number, cell in self.cells.items() if cell.decider and cell.decider.in_charge]
 
     def tick(self, received: list[tuple[str, tuple]], now: float) -> float:
-        """Returns when it next has something to do."""
+        """Does what is due, and returns when there is next something to do."""
         self._now, turn_ends = now, self._stopwatch() + TURN_S
         letters = (
             (sender, *untagged(message)) for sender, message in received if not isinstance(message, VersionsHeld)
@@ -127,7 +127,7 @@ class LocalizerNode:
         return min([now + idle_s, *(cell.due_at for cell in self.cells.values())])
 
     def _take_share(self, now: float) -> bool:
-        """Whether it now has all that it should. Setting up a cell takes a while, so a tick takes on only one."""
+        """Whether this node now holds all its cells. Setting one up takes a while, so a tick takes on only one."""
         warm = {number for number, cell in self.cells.items() if cell.decider and cell.decider.is_warm}
         wanted = self._share.wanted(self.cells, warm.union(self.owned()), now)
         for number in self.cells.keys() - wanted:
@@ -179,7 +179,7 @@ class LocalizerNode:
                 self.counters["deciders_replaced"] += 1
 
     def _lifespan(self, cell: HeldCell) -> float:
-        """As a share of the usual. Deciders that began together would otherwise all get successors at one moment."""
+        """A cell's lifespan as a share of the usual, spread so that deciders do not all get successors at once."""
         return 1 + AGE_SPREAD * cell.number / len(self._site.cells)
 
     def _start(self, cell: HeldCell, now: float) -> None:
@@ -203,8 +203,9 @@ class LocalizerNode:
         cell.seated.append((seat, decider))
 
     def _guarded(self, cell: HeldCell, work: Callable[[], None]) -> None:
-        """A cell's holders hear the same evidence, so what makes one raise an exception would end them all at once.
-        Instead each drops that cell's evidence, and starts afresh from the ledger."""
+        """Runs one cell's work, and survives its errors. A cell's holders hear the same evidence, so what makes one
+        raise an exception would end them all at once. Instead each drops that cell's evidence, and starts afresh from
+        the ledger."""
         try:
             work()
         except Exception:

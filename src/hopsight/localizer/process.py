@@ -30,8 +30,8 @@ def run(config: Config, name: str) -> None:
     )
 
     def tick(received: list[tuple[str, tuple]]) -> float:
-        """One that is astray would take itself to be in charge, and replace the others' views with its blind ones.
-        So would one on a port that nobody listed, and that a firewall closes to other machines."""
+        """A localizer that is astray would take itself to be in charge, and replace the others' views with its blind
+        ones. So would one on a port that nobody listed, and that a firewall closes to other machines."""
         nonlocal is_untried
         if is_untried:
             live = node.transport.live

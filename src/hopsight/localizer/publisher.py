@@ -25,7 +25,8 @@ class Publisher:
         self.busy = False
 
     def hear(self, node: str, counters: Counters) -> None:
-        """Messages may be seconds old, and so older than what another localizer has already published."""
+        """Keeps a node's counters, unless newer ones are known. Messages may be seconds old, and so older than what
+        another localizer has already published."""
         known = self._counters.get(node, {})
         restarted = known.get("started_at") != counters.get("started_at")
         if restarted or counters.get("wakeups", 0) >= known.get("wakeups", 0):
@@ -39,13 +40,13 @@ class Publisher:
         return nodes | {f"{LOCALIZER}/{self._peers.name}": own}
 
     def publish(self, view: Coverage, now: float) -> None:
-        """Only when not `busy`."""
+        """Writes a view. Call it only when not `busy`."""
         self.busy = True
         dated = replace(view, after_revision=self._revision, after_s=now - self._seen_at)
         self._ledger_client.ask("publish_coverage", dated, then=self._answered)
 
     def refused_for(self, now: float) -> Coverage | None:
-        """Call it at every tick. If the last view was refused, it gives the one that came first, once."""
+        """If the ledger refused the last view, returns the one that came first, once. Call it at every tick."""
         answer, self._answer = self._answer, None
         if answer is None:
             return None

@@ -18,7 +18,7 @@ OVER = "This is over, and its all-clear follows when the other Alertmanagers hav
 
 
 def peers_after(status: Any) -> int:
-    """From a peer's `/api/v2/status`. They take turns in the order of their names."""
+    """How many peers come after this one, by its `/api/v2/status`. They take turns in the order of their names."""
     with suppress(LookupError, TypeError):  # it is in no cluster
         return sum(peer["name"] > status["cluster"]["name"] for peer in status["cluster"]["peers"])
     return 0
@@ -29,13 +29,14 @@ def is_said_to_be_over(page: Posted) -> bool:
 
 
 def without_ends(held: Iterable[Posted]) -> list[Posted]:
-    """A peer keeps the later of two ends, unless the first was its own choice. These posts make it that."""
+    """Posts of those pages with no end time. A peer keeps the later of two ends, unless it chose the first itself, and
+    these posts have it choose."""
     fields = "labels", "annotations", "generatorURL", "startsAt"
     return [{field: page[field] for field in fields if field in page} for page in held]
 
 
 def ending_at(page: Posted, peer_time: float) -> Posted:
-    """Neither new words nor a new end make a peer notify."""
+    """The page with that end, and a summary that says it is over. Neither change makes a peer notify."""
     summary = OVER + page["annotations"].get("summary", "")
     return as_resolved(page, peer_time) | {"annotations": page["annotations"] | {"summary": summary}}
 
@@ -58,7 +59,7 @@ class Lapse:
 
 
 class AllClears:
-    """For one peer."""
+    """The all-clears that are put off at one peer."""
 
     def __init__(self) -> None:
         self.wait_s = 0.0
@@ -69,11 +70,11 @@ class AllClears:
         return any(key not in self._ended_at for key in ended)
 
     def left_s(self, key: Key, now: float) -> float:
-        """Until the end of a page that is put off."""
+        """The seconds until the end of a page that is put off."""
         return self._ended_at[key] + self.wait_s - now
 
     def put_off(self, ended: Collection[Key], now: float) -> set[Key]:
-        """Of the pages that are over and that the peer still holds, those that it must go on holding."""
+        """The ended pages that the peer still holds and must go on holding."""
         self._ended_at = {key: self._ended_at.get(key, now) for key in ended}
         waiting = {key: at + self.wait_s for key, at in self._ended_at.items() if now < at + self.wait_s}
         self.next_at = min(waiting.values(), default=math.inf)

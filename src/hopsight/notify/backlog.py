@@ -37,7 +37,7 @@ class Backlog:
         self.read_to += len(events)
 
     def passed_to(self, progress: Progress, last: int) -> Progress:
-        """With every event up to there held."""
+        """The progress with every event up to `last` held."""
         held, spilled, listed = [*progress.held], dict(progress.spilled), {switch for _, switch in progress.held}
         for position, switch in (each for each in self._ahead if progress.position < each[0] <= last):
             if switch in spilled or (len(held) >= MOST_HELD and switch in listed):

@@ -22,14 +22,14 @@ class Answer(NamedTuple):
 
 
 class Flights:
-    """For one notifier's thread."""
+    """The requests that are under way, for use by one notifier's thread."""
 
     def __init__(self) -> None:
         self.flying: dict[Turn, Future[Answer]] = {}
         self.usual_s = 0.0  # a receiver that is slow for every event still gets one at a time
 
     def ask(self, turn: Turn, request: Callable[[], Answer]) -> Answer | None:
-        """None if the answer is to be had later, from `landed`."""
+        """Starts a request and waits a moment. None if the answer is to be had later, from `landed`."""
         flight = self.flying[turn] = Future[Answer]()
         threading.Thread(target=_fly, args=(flight, request), name="webhook-request", daemon=True).start()
         return self._take(turn) if wait([flight], PATIENCE_S).done else None

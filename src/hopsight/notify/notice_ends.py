@@ -25,7 +25,7 @@ class Subject(NamedTuple):
 
 
 class Sight:
-    """That of one picture."""
+    """What one picture shows of the places that notices named."""
 
     def __init__(self, parts: Parts) -> None:
         self._parts, self._picture, self._fabric = parts, parts.picture, parts.picture.fabric
@@ -39,8 +39,8 @@ class Sight:
         return all(self._is_clear(subject.kind, place) for place in places or self._places_of(subject))
 
     def _is_clear(self, kind: str, place: Place) -> bool:
-        """Its switches are in sight. If it was said to carry nothing, it does so again. What has left the topology
-        has nothing more to show."""
+        """Whether the place's switches are in sight. If it was said to carry nothing, it does so again. What has left
+        the topology has nothing more to show."""
         if place.switch not in self._fabric.number:
             return True
         ends = [self._fabric.number[end] for end in place if end in self._fabric.number]
@@ -53,7 +53,7 @@ class Sight:
         return bool(self._is_accounted_for[self._parts.wiring.positions(place)].all())
 
     def _places_of(self, subject: Subject) -> list[Place]:
-        """All that it may have named."""
+        """All the places that a subject's notice may have named."""
         fabric = self._fabric
         if subject.racks_of:
             tors = [tor for tor in range(fabric.first_tor, len(fabric)) if fabric.pods[tor] == subject.racks_of]
@@ -67,7 +67,8 @@ class Sight:
 
     @cached_property
     def _is_watched(self) -> np.ndarray:
-        """For each switch. One that has no mirror session is seen as well as when it got its notice."""
+        """For each switch, whether it is watched. One that has no mirror session is seen as well as when it got its
+        notice."""
         has_no_mirror = (self._picture.own_reasons == Reason.no_mirror_session) & ~self._picture.is_unprobed
         return np.asarray(self._parts.is_in_sight | has_no_mirror)
 

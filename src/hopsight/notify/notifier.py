@@ -82,7 +82,7 @@ class Caller:
         self._answer_s = answer_s
 
     def call(self, method: str, url: str, headers: dict[str, str], body: bytes | None) -> httpx.Response:
-        """Only the answer to a GET is read to its end. Raises Undelivered."""
+        """Makes one request. Only the answer to a GET is read to its end. Raises Undelivered."""
         too_slow = f"its answer takes over {self._answer_s:g} s"
         with _Deadline(self._answer_s) as deadline:
             try:
@@ -116,13 +116,14 @@ class Notifier(ABC):
 
     @property
     def detour(self) -> str | None:
-        """As a sentence for the operator, while this node cannot connect to the receiver itself."""
+        """A sentence for the operator, while this node reaches the receiver only through another."""
         relay = self._caller.relay
         return relay and f"this api node cannot connect to {self.kind} {self.name}, and reaches it through {relay}"
 
     @property
     def is_up(self) -> bool | None:
-        """None if this node cannot say: without the ledger it has no alerts to send."""
+        """Whether the receiver works; None if this node cannot say, since without the ledger it has no alerts to
+        send."""
         return False if self.trouble else self._has_ledger or None
 
     def start(self) -> None:

@@ -26,8 +26,8 @@ def notifiers_for(
     repairs: RepairKeeper,
     stand_in: StandIn,
 ) -> tuple[list[Notifier], list[Notifier]]:
-    """Those for alerts and those for notices, not yet started. Raises BadInput if a secret or a certificate cannot be
-    read."""
+    """The notifiers for alerts and those for notices, not yet started. Raises BadInput if a secret or a certificate
+    cannot be read."""
     settings, for_alerts, for_notices = config.notify, list[Notifier](), list[Notifier]()
     shared = stand_in, Lapse(), repairs.gnmi
     for name, peer in settings.alertmanagers.items():

@@ -28,15 +28,15 @@ class Pages:
         self.held = {key_of(page["labels"]): page for page in named(FAULT, held)}
 
     def last_of(self, alert: Alert) -> LabelSet:
-        """The labels of its last page."""
+        """The labels of an alert's last page."""
         return self._labels(alert, alert.claim)
 
     def held_for(self, alert: Alert) -> Posted | None:
-        """Its last page, if the peer has that."""
+        """An alert's last page, if the peer has that."""
         return self.held.get(key_of(self.last_of(alert)))
 
     def is_open(self, labels: LabelSet, *ignored: str) -> bool:
-        """Whether they are of an open alert's last page, or of an earlier page with the same severity."""
+        """Whether the labels are of an open alert's last page, or of an earlier page with the same severity."""
         if (switch := labels.get("switch")) not in self.alerts.open:
             return False
         alert, ignored = self.alerts.last[switch], ("page", *ignored)
@@ -56,7 +56,7 @@ class Pages:
         return self.is_open(labels, ALERT_SEQ)
 
     def ended(self, alert: Alert) -> Iterator[LabelSet]:
-        """Each of its pages that is over, whether or not the peer holds it."""
+        """Each of the alert's pages that is over, whether or not the peer holds it."""
         claims = {(event.page, event.severity): event for event in alert.events if event.state in CLAIMS}
         return (labels for claim in claims.values() if not self.is_open(labels := self._labels(alert, claim)))
 
@@ -99,7 +99,7 @@ def annotations_of(
 
 
 def as_late(page: Posted) -> Posted:
-    """For an alert that ended before any peer had it."""
+    """Marks the page of an alert that ended before any peer had it as sent late."""
     return page | {"annotations": page["annotations"] | {"summary": SENT_LATE + page["annotations"]["summary"]}}
 
 

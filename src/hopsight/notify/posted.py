@@ -15,7 +15,7 @@ Key = frozenset[tuple[str, str]]
 
 
 def labels_for(settings: Notify, alertname: str, **own: str) -> LabelSet:
-    """Without empty values, as the peer keeps them."""
+    """An alert's labels without empty values, as the peer keeps them."""
     labels = settings.labels | own | {"alertname": alertname, "source": "hopsight"}
     return {name: value for name, value in labels.items() if value}
 
@@ -29,7 +29,7 @@ def named(alertname: str, alerts: list[Posted]) -> list[Posted]:
 
 
 def content(alert: Posted) -> str:
-    """All but its times."""
+    """All of an alert but its times, as text that can be compared."""
     return json.dumps([alert.get(field) or None for field in ("labels", "annotations", "generatorURL")], sort_keys=True)
 
 

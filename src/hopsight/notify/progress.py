@@ -14,7 +14,8 @@ def is_history(progress: Progress, position: int) -> bool:
 
 
 def after_acceptance(progress: Progress, position: int, switch: str) -> Progress:
-    """The switch's earlier events would now come out of order."""
+    """The progress once an event is accepted. The switch's earlier rejected events are given up, since they would now
+    come out of order."""
     passed = {old.position for old in progress.rejected if old.switch == switch and not old.is_history}
     return _without(progress, {position, *(earlier for earlier in passed if earlier < position)})
 

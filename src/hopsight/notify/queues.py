@@ -68,7 +68,8 @@ class Queues:
         return turn in self._failed
 
     def next(self, turns: Collection[Turn], flying: Collection[Turn], now: float) -> tuple[float, Turn | None]:
-        """With when it is due. New events go first, in the ledger's order, and then the retries that are due."""
+        """When the next message is due, and which it is. New events go first, in the ledger's order, and then the
+        retries that are due."""
         self._failed = {turn: self._failed[turn] for turn in turns if turn in self._failed}
         busy = {turn.switch for turn in flying}
         rejected = Counter(turn.switch for turn in turns if turn.kind == Kind.rejected)

@@ -8,7 +8,8 @@ from hopsight.ledger.alerts.state import AlertState
 
 
 class Recall:
-    """For one thread, and one generation of the ledger. `paged` is each switch's `seq` up to which nothing is owed."""
+    """The alerts read back for one thread, in one generation of the ledger. `paged` is each switch's `seq` up to which
+    nothing is owed."""
 
     def __init__(self, reader: AlertReader) -> None:
         self._reader = reader
@@ -22,7 +23,7 @@ class Recall:
         return unknown_to > max(paged.get(switch, 0), self._read_to.get(switch, 0))
 
     def read(self, alerts: AlertState, last_seqs: Mapping[str, int], paged: Mapping[str, int]) -> None:
-        """For those switches. Raises LedgerUnavailable."""
+        """Reads back those switches' ended alerts. Raises LedgerUnavailable."""
         for switch, own in self._reader.alerts_since(alerts, {name: paged.get(name, 0) for name in last_seqs}):
             if own.last:
                 self._read_to[switch], self._found[switch] = own.last[switch].last.seq, own
@@ -33,7 +34,7 @@ class Recall:
         self._found = {switch: own for switch, own in self._found.items() if _is_owed(own, switch, paged)}
 
     def added_to(self, alerts: AlertState) -> AlertState:
-        """With the ended alerts that have been read, and not forgotten again."""
+        """The state with the ended alerts that have been read, and not forgotten again."""
         if not self._found:
             return alerts
         last, earlier, claimed, fired = dict(alerts.last), dict(alerts.earlier), dict[str, int](), dict[str, int]()

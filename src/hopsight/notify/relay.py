@@ -27,7 +27,8 @@ DIRECT_AGAIN_S = 10.0  # chosen: how often a node that is relayed tries its own 
 
 
 class RelayedCaller(Caller):
-    """For one peer. Ways are tried in the background, so that a dead one delays no call. Thread-safe."""
+    """Calls one peer, directly or through another api node. Ways are tried in the background, so that a dead one delays
+    no call. Thread-safe."""
 
     def __init__(self, config: Config, node: str, peer: str) -> None:
         receiver, https = config.notify.alertmanagers[peer], config.security.https

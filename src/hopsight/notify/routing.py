@@ -29,7 +29,7 @@ MOST_VALUES, TOO_MANY = 8, "many"
 def routing_of(
     known: Labels, settings: Notify, switch: str, scope: str, places: Sequence[Place]
 ) -> tuple[dict[str, str], dict[str, str]]:
-    """Labels, and annotations."""
+    """A page's routing labels, and its annotations."""
     fabric = known.wiring.fabric
     labels = {"scope": scope}
     if (number := fabric.number.get(switch)) is not None:
@@ -44,7 +44,7 @@ def routing_of(
 
 
 class Routing:
-    """For one notifier's thread."""
+    """Adds the routing labels to pages, for one notifier's thread."""
 
     def __init__(self, settings: Notify, repairs: RepairKeeper | None) -> None:
         self._settings, self._repairs = settings, repairs
@@ -62,7 +62,8 @@ class Routing:
         return held
 
     def dress(self, faults: list[Posted], alerts: AlertState, has_ledger: bool = True) -> list[Posted]:
-        """If the peer has one page under two sets of labels, both are kept up, and end together."""
+        """Adds each page's routing labels. If the peer has a page under two sets, both are kept up, and end
+        together."""
         lacking = [fault for fault in faults if key_of(fault["labels"]) not in self._held]
         new = {key_of(fault["labels"]): self._new(fault, alerts) for fault in lacking}
         with suppress(LedgerUnavailable):  # the page must go out all the same

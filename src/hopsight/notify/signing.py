@@ -13,7 +13,8 @@ SHORTEST_KEY_BYTES = 24
 
 
 def signed_headers(key: bytes, body: bytes, sent_at: int) -> dict[str, str]:
-    """The ID comes from the body, so it is the same on every attempt and from every node."""
+    """The Standard Webhooks headers for a body. The ID comes from the body, so it is the same on every attempt and from
+    every node."""
     message_id = f"msg_{hashlib.sha256(body).hexdigest()[:32]}"
     signature = hmac.digest(key, f"{message_id}.{sent_at}.".encode() + body, "sha256")
     return {

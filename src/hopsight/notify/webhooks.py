@@ -47,7 +47,7 @@ log = structlog.get_logger()
 
 
 class Clock(Protocol):
-    """As the module `time`."""
+    """The parts of the module `time` that a notifier uses."""
 
     def monotonic(self) -> float: ...
     def time(self) -> float: ...
@@ -68,7 +68,7 @@ class WebhookNotifier(Notifier):
         clock: Clock = time,
         flights: Flights | None = None,
     ) -> None:
-        """Without `flights`, it waits for each answer."""
+        """Without `flights`, the notifier waits for each answer."""
         super().__init__(name, hook)
         self._clock, self._flights = clock, flights
         self._url, self._key = str(hook.url), read_key(hook.secret_file)
@@ -83,7 +83,8 @@ class WebhookNotifier(Notifier):
         self._was_reached = True  # by this node's last request
 
     def _step(self) -> None:
-        """A claim is refused once the generation is over, so all that is read before one is of the same."""
+        """Takes the webhook's next turn. A claim is refused once the generation is over, so all that is read before one
+        is of the same."""
         progress, lineage = self._deliveries.read(self.name), self._history.lineage()
         if progress is None:
             self._begin(lineage)
@@ -110,7 +111,8 @@ class WebhookNotifier(Notifier):
         return [*self._flights.flying] if self._flights else []
 
     def _claiming(self, progress: Progress, change: Callable[[Progress], Progress]) -> None:
-        """Does nothing if the record has changed since it was read. The claim is kept while a request is in flight."""
+        """Claims the webhook, unless the record has changed since it was read. The claim is kept while a request is in
+        flight."""
         if claim := self._deliveries.claim(self.name, progress):
             after, self._own_claim = claim, claim.claimed
             try:
@@ -121,8 +123,8 @@ class WebhookNotifier(Notifier):
                 self._deliveries.release(self.name, claim, changes)
 
     def _begin(self, lineage: Lineage) -> None:
-        """It may only seem new, because the ledger has lost its record or was founded anew. So it is told of a loss
-        that is recent, and otherwise which alerts are open."""
+        """Begins a webhook's record. It may only seem new, because the ledger has lost that or was founded anew. So it
+        is told of a loss that is recent, and otherwise which alerts are open."""
         recent = [
             each.id for each in lineage.generations if each.lost and self._clock.time() - each.id / 1000 < LOSS_TOLD_S
         ]
@@ -182,7 +184,8 @@ class WebhookNotifier(Notifier):
         return self._backlog.read_to > start
 
     def _events_after(self, position: int, many: bool) -> list[AlertEvent]:
-        """The events of an alert that was open stay in the stores, among others that are only in the archive."""
+        """Reads the next events. The events of an alert that was open stay in the stores, among others that are only in
+        the archive."""
         if many:
             with suppress(AlertHole, ArchiveUnavailable):
                 return self._history.alerts(position, limit=ALERTS_PER_READ).events
@@ -227,7 +230,7 @@ class WebhookNotifier(Notifier):
     def _message_for(
         self, turn: Turn, lineage: Lineage, claim: Progress
     ) -> tuple[Message, Callable[[Progress, bool], Progress]]:
-        """With what its acceptance or rejection changes."""
+        """A turn's message, and a function that notes its acceptance or rejection."""
         if turn.kind == Kind.news:
             alerts = self._history.alert_reader.open_at(max(claim.position, claim.began * claim.is_new))
             news, sent = next_message(claim, untold(claim, lineage), alerts, self._lost_alerts())
@@ -241,7 +244,7 @@ class WebhookNotifier(Notifier):
         return message.as_history() if is_history(claim, turn.position) else message, partial(self._settle, turn, event)
 
     def _settle(self, turn: Turn, event: AlertEvent, claim: Progress, is_accepted: bool) -> Progress:
-        """Changes nothing if another api node has settled that event meanwhile."""
+        """Records an event's result, unless another api node has settled it meanwhile."""
         if turn not in heads(claim, self._backlog.firsts(claim), has_news=False):
             return claim
         passed = self._backlog.passed_to(claim, turn.position)
@@ -290,7 +293,7 @@ class WebhookNotifier(Notifier):
         return claim
 
     def _fail(self, turn: Turn, error: Undelivered, sent_at: float) -> None:
-        """A receiver that knows only alerts is not failing."""
+        """Notes a failed request. A receiver that knows only alerts is not failing."""
         self._queues.failed(turn, error, sent_at, self._clock.monotonic())
         may_be_down = error.status in (None, *BUSY) and not self._took_event
         if turn.kind == Kind.event or (turn.kind == Kind.news and may_be_down):

@@ -17,7 +17,7 @@ def uncopied_entries(fabric: Fabric, prober: str, probes: Iterable[Probe]) -> di
 
 
 def unshown_entries(fabric: Fabric, prober: str, probes: Iterable[Probe], switches: Iterable[int]) -> list[Entry]:
-    """Those switches' ports at which no copy is known to have been made. No probe can be aimed at one of several
+    """The ports of those switches at which no copy is known to have been made. No probe can be aimed at one of several
     parallel links, at a link that is not probed, or without IP-in-IP at any link. Each prober tests its own."""
     copied, found = _entries(fabric, prober, probes)[1], list[Entry]()
     names = {

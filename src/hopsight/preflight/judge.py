@@ -151,7 +151,7 @@ def _unwrapping(
 
 
 def _links(survey: Survey, by_link: Grouped, unwrapping: set[int], report: Report) -> None:
-    """On a link, a probe has one layer left. Any third switch that sees it so is a way round."""
+    """Judges the links. On one, a probe has one layer left, so any third switch that sees it so is a way round."""
     names, results = survey.fabric.names, []
     for route, probes in by_link.items():
         ends = [names[switch] for switch in route]
@@ -177,7 +177,8 @@ def _links(survey: Survey, by_link: Grouped, unwrapping: set[int], report: Repor
 
 
 def _unlisted(survey: Survey, described: TopologyFile, report: Report) -> None:
-    """Two ingress copies whose TTLs differ by one are from the two ends of a link."""
+    """Finds links that the topology lacks. Two ingress copies whose TTLs differ by one are from the two ends of a
+    link."""
     peers = {switch.name: set(switch.ports) for switch in described.switches}
     named = {in_family(s.address, it): s.name for s in described.switches for it in FAMILIES}  # the decoder lacks some
     strangers = sorted(source for source in survey.erspan if source not in peers and source not in named)

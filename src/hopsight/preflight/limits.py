@@ -23,7 +23,7 @@ SAME_SHARE = 0.85  # chosen: of another rate. A smaller difference may be chance
 
 
 class Flood(NamedTuple):
-    """All are a second."""
+    """What one flood measured, all in packets a second."""
 
     probes: float
     copies: float  # from the switch
@@ -31,7 +31,6 @@ class Flood(NamedTuple):
 
     @property
     def each(self) -> float:
-        """The copies for each probe."""
         return self.copies / self.probes
 
 
@@ -40,7 +39,7 @@ class Unmeasured(Exception):
 
 
 def rates_up_to(most: int) -> list[int]:
-    """Those after the first."""
+    """The rates to try after the first."""
     steps = math.ceil(math.log(most / FIRST_RATE, RATE_STEP))
     return [min(FIRST_RATE * RATE_STEP**step, most) for step in range(1, steps + 1)]
 
@@ -50,8 +49,8 @@ def seconds_for_each(most: int) -> float:
 
 
 def measure_limits(survey: Survey, wire: Wire, most: int, report: Report, may_lose_copies: bool = False) -> None:
-    """After the survey, and one switch at a time. None is flooded that may hand IP-in-IP to its processor.
-    If the capture `may_lose_copies` unnoticed, another switch's copies must show that it was keeping up."""
+    """Measures the limits after the survey, one switch at a time. None is flooded that may hand IP-in-IP to its
+    processor. If the capture `may_lose_copies` unnoticed, another switch's copies must show that it was keeping up."""
     names, back = survey.fabric.names, Counter(p.route[0] for p in survey.probes if p.test == Test.burst and p.answer)
     for switch in (switch for switch in survey.switches if names[switch] in survey.erspan):
         try:
@@ -101,8 +100,9 @@ def _judge(name: str, stated: int, passed: int, is_policed: bool, report: Report
 
 
 def _flood(survey: Survey, wire: Wire, switch: int, rate: int, lead_s: float, counted_s: float) -> Flood:
-    """Its lead uses up what the policer has saved, and only the rest is counted. Each of the two is one probe, sent
-    over and over. Only its outer layer is marked, so most switches copy nothing on its way home."""
+    """Floods a switch at that rate. A lead uses up what the policer has saved, and only the rest is counted. Each of
+    the two is one probe, sent over and over. Only its outer layer is marked, so most switches copy nothing on its way
+    home."""
     traffic, lot = next(iter(survey.probing.classes.values())), min(RUN, math.ceil(rate / 100))
     probes = [Probe(Test.flood, (switch,), (traffic.mark, traffic.dscp), is_large=True) for _ in range(2)]
     (lead, counted), lots = survey.packets_of(probes), round(counted_s * rate / lot)

@@ -133,7 +133,8 @@ def _compare(fabric: Fabric, switch: int, erspan: int, leaving: _Leaving, report
 
 
 def _egress_copies(survey: Survey) -> defaultdict[str, _Leaving]:
-    """An egress copy is known by what the switch did to the packet, since its MAC is what is in question."""
+    """What each switch copied of the packets that left it. An egress copy is known by what the switch did to the
+    packet, since its MAC is what is in question."""
     fabric, found = survey.fabric, defaultdict[str, _Leaving](_Leaving)
     for probe in survey.probes:
         if not probe.answer or probe.test not in (Test.host, Test.unwrap):
@@ -151,7 +152,8 @@ def _egress_copies(survey: Survey) -> defaultdict[str, _Leaving]:
 
 
 def _passages(fabric: Fabric, probe: Probe) -> list[tuple[str, bool, list[Sighting]]]:
-    """For each time that it was seen in a switch: which, whether it left towards its prober, and its egress copies."""
+    """For each time that the probe was seen in a switch: which, whether it left towards its prober, and its egress
+    copies."""
     turning_point, visits = fabric.names[probe.route[0]] if probe.route else "", defaultdict(list)
     for seen in probe.sightings:
         is_homeward = seen.is_reply or (probe.nic is None and (not seen.layers or seen.switch == turning_point))

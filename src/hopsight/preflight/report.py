@@ -46,7 +46,7 @@ class Report(BaseModel):
             self.works[test] = sum(outcomes), len(outcomes)
 
     def add(self, kind: str, names: Iterable[str], text: str, change: str = "") -> None:
-        """Those with the same words become one."""
+        """Adds a finding, or adds the names to one that has the same words."""
         if not (listed := list(names)):
             return
         if alike := next((each for each in self.findings if (each.kind, each.text) == (kind, text)), None):

@@ -45,7 +45,7 @@ class Survey:
         first_token: int,
         family: int | None = None,
     ) -> None:
-        """It tests the switches named in `only`, with their hosts and uplinks; or all, if that is empty. It sends
+        """A survey tests the switches named in `only`, with their hosts and uplinks; or all, if that is empty. It sends
         only one `family`, by default the first that is probed, and only to what has an address in it."""
         self.family = family or families_of(fabric)[0]
         self._layout = LAYOUTS[self.family]
@@ -77,7 +77,7 @@ class Survey:
         return len(self._planned) + BURST * len(self.switches)
 
     def run(self, wire: Wire, rate: float, progress: Callable[[int], None] = lambda sent: None) -> None:
-        """The bursts come last, so that no policer is empty for another test."""
+        """Sends all the tests. The bursts come last, so that no policer is empty for another test."""
         self._wire, self._rate, self._progress = wire, rate, progress
         sent = self._send(self._planned, AT_ONCE)
         for _ in range(TRIES - 1):
@@ -92,12 +92,12 @@ class Survey:
         self._send(list(bursts), BURST)
 
     def uncopied_entries(self) -> dict[Entry, list[Probe]]:
-        """At the switches that do send copies."""
+        """The ports at which probes entered uncopied, at switches that do send copies."""
         found = uncopied_entries(self.fabric, self._prober, self.probes)
         return {(switch, peer): tried for (switch, peer), tried in found.items() if switch in self.erspan}
 
     def untested_entries(self) -> list[Entry]:
-        """At the same switches: the ports that are shown neither to be copied, nor not to be."""
+        """The ports of switches that send copies, which are shown neither to be copied nor not to be."""
         copying = (switch for switch in self.switches if self.fabric.names[switch] in self.erspan)
         lacking = {entry for entry, tried in self.uncopied_entries().items() if len(tried) >= ENTRY_TRIES}
         return [it for it in unshown_entries(self.fabric, self._prober, self.probes, copying) if it not in lacking]
@@ -138,7 +138,7 @@ class Survey:
         return probes
 
     def packets_of(self, probes: list[Probe]) -> list[bytes]:
-        """Each gets the next token."""
+        """The probes' packets, each with the next token."""
         token = self._first_token + len(self.probes)
         self.probes += probes
         return [
@@ -147,7 +147,7 @@ class Survey:
         ]
 
     def count_for(self, sent: bytes, answers: list[bytes], copies: list[bytes]) -> tuple[int, Counter[str]]:
-        """For a loopback of one layer that was sent many times: its answers, and its copies by switch. Decoding is
+        """Counts the answers, and the copies by switch, of a one-layer loopback that was sent many times. Decoding is
         slow, so they are known by their ports and sequence number, and each source's first copy is decoded."""
         mark, by_switch = sent[2 * self._layout.header_bytes :][:PORTS_AND_SEQUENCE], Counter[str]()
         for packet in (packet for packet in copies if mark in packet[:HEAD_BYTES]):

@@ -3,7 +3,7 @@
 
 class Allowance:
     def __init__(self, per_second: float, seconds_saved: float, now: float) -> None:
-        """It starts empty, so that it never gives more than its rate since then."""
+        """The bucket starts empty, so that it never gives more than its rate since `now`."""
         self.per_second, self.capacity = per_second, per_second * seconds_saved
         self.level, self._at = 0.0, now
 
@@ -11,6 +11,6 @@ class Allowance:
         self.level, self._at = min(self.capacity, self.level + self.per_second * (now - self._at)), now
 
     def resize(self, per_second: float) -> None:
-        """It stays as full, or as overdrawn, as it was."""
+        """Changes the rate. The bucket stays as full, or as overdrawn, as it was."""
         scale, self.per_second = per_second / self.per_second, per_second
         self.capacity, self.level = scale * self.capacity, scale * self.level

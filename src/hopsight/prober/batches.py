@@ -83,7 +83,7 @@ class Batches:
         return self._asking
 
     def close_follow_up(self) -> None:
-        """A batch is of one topology, so those that have any round take no more."""
+        """Closes the follow-up batches that have any round, since a batch is of one topology."""
         self._for_follow_up[:] = [batch for batch in self._for_follow_up if not batch.rounds]
 
     def ready(self, now: float) -> bool:
@@ -106,12 +106,12 @@ class Batches:
         return bool(self._reserve) or not self._asking
 
     def _add_to_reserve(self, commit_s: float, now: float) -> None:
-        """One for follow-up, and the baseline's until the next commit."""
+        """Asks for spare batches: one for follow-up, and the baseline's until the next commit."""
         capacities = [self._capacity_to_reserve(now)] * (2 + (commit_s > 0.5))
         self._ask(Plan.of(self._prober, []), capacities, now, lambda batch: self._reserve.append(batch))
 
     def _capacity_to_reserve(self, now: float) -> int:
-        """A round may be twice as large as the last."""
+        """The size for a spare batch. A round may be twice as large as the last."""
         capacity = min(MAX_BATCH, max(self.follow_up_capacity, 2 * self._largest))
         self._reserved_at, self._largest = now, self._largest * 9 // 10
         return capacity
@@ -133,7 +133,8 @@ class Batches:
         self._is_borrowing = isinstance(epoch, MayBorrow)
 
     def commit(self, plan: Plan, capacity: int, now: float, then: Callable[[Batch], None]) -> None:
-        """Only when `ready`. `then` is called if the ledger takes it, or at once with a batch from the reserve."""
+        """Commits a batch for the plan; call it only when `ready`. `then` is called if the ledger takes it, or at once
+        with a batch from the reserve."""
         self._largest = max(self._largest, plan.count)
         self._reserve = [batch for batch in self._reserve if batch.capacity >= capacity]
         if self._reserve:
@@ -145,7 +146,7 @@ class Batches:
             self._ask(plan, [capacity], now, then)
 
     def _ask(self, plan: Plan, capacities: list[int], now: float, then: Callable[[Batch], None]) -> None:
-        """One commit, for as many of them as the epoch has numbers left."""
+        """Asks for one commit, of as many of the batches as the epoch has numbers left."""
         live, batches = self._peers.live(ANALYZER), []
         for capacity in capacities:
             if (number := self._next_id) is not None:
@@ -158,7 +159,7 @@ class Batches:
         self._ledger_client.ask("commit_intent", first, self.controls.stamp, *more, then=answered)
 
     def await_new_controls(self, now: float) -> None:
-        """In place of committing, while nothing may be sent."""
+        """Polls the operators' controls while nothing may be sent, since no commit then brings them."""
         if not self._asking and now >= self._resting_until:
             self._asking, self._resting_until = True, now + IDLE_POLL_S
             self._ledger_client.ask("read_controls", then=self._take_controls)
@@ -189,7 +190,8 @@ class Batches:
                 )
 
     def _leave_epoch(self, refused_at: float, fenced: bool | Exception) -> None:
-        """Two processes with one name would fence each other for ever, so each time it waits twice as long."""
+        """Gives up the epoch. Two processes with one name would fence each other for ever, so each wait is twice as
+        long."""
         self._asking = False
         if fenced is True:
             self._counters["epochs_fenced"] += 1
@@ -198,7 +200,8 @@ class Batches:
             self._next_id, self._fenced_at, self._resting_until = None, refused_at, refused_at + self._fenced_rest_s
 
     def keep_follow_up_room(self, now: float) -> None:
-        """Only when `ready`. A batch whose owner has died is no use for follow-up: its probes would never be traced."""
+        """Commits follow-up batches ahead of need; call it only when `ready`. A batch whose owner has died is no use
+        for follow-up: its probes would never be traced."""
         live = self._peers.live(ANALYZER)
         self._for_follow_up[:] = [
             batch

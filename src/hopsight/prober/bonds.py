@@ -16,7 +16,8 @@ HALF_LIFE_S = 3.0  # chosen: a third of the time over which a switch earns `heal
 
 
 def with_partners(fabric: Fabric, rows: np.ndarray) -> np.ndarray:
-    """Half of what is ordered for one ToR's bonded servers crosses the other. So as much is sent for that one too."""
+    """The orders, with as many again for each ToR's partner. Half of what is ordered for one ToR's bonded servers
+    crosses the other. So as much is sent for that one too."""
     if not fabric.has_bonds:
         return rows
     more, first = rows.copy(), rows["first"]
@@ -42,8 +43,8 @@ class BondCredit:
         self._runs[shares.tors[is_listed]] += shares.runs[is_listed]
 
     def of_racks(self, racks: range, seconds: float) -> np.ndarray:
-        """For each, the probes that crossed its ToR both ways, as a share of those that were sent for it. Its partner
-        is probed alike, by this prober or another. `seconds` have passed since the last call."""
+        """For each rack, the probes that crossed its ToR both ways, as a share of those that were sent for it. Its
+        partner is probed alike, by this prober or another. `seconds` have passed since the last call."""
         self._runs *= 0.5 ** (min(seconds, HALF_LIFE_S) / HALF_LIFE_S)
         tors = self._fabric.first_tor + np.arange(racks.start, racks.stop)
         own, partners = self._bonded[tors], self._bonded[self._fabric.partner[tors]]

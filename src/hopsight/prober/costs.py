@@ -108,7 +108,8 @@ def _steady(site: Site, domain: Domain) -> _Steady:
 
 
 def _probers_for_promise(site: Site, domain: Domain) -> int:
-    """The planned rates are cut to fit the probers that there are, so they do not show how many it would take."""
+    """How many probers the promise needs. The planned rates are cut to fit the probers that there are, so they do not
+    show how many it would take."""
     probing, racks = site.probing, len(domain.racks)
     uncapped = probing.model_copy(update={"max_rate": 10**15, "max_gbit": 10**15, "headroom": 1})
     rates = plan_rates(site.promise, uncapped, site.fabric, domain)
@@ -120,7 +121,8 @@ def _probers_for_promise(site: Site, domain: Domain) -> int:
 
 
 def _to_busiest_host(fabric: Fabric, rows: np.ndarray, amounts: np.ndarray) -> float:
-    """Each segment's amount is spread evenly over its NICs, or over its racks and then over the NICs of each."""
+    """The most that any one host gets. Each segment's amount is spread evenly over its NICs, or over its racks and then
+    over the NICs of each."""
     sizes = np.diff(fabric.rack_start)
     by_kind = {NICS: np.zeros(sizes.sum()), RACKS: np.zeros(len(sizes))}
     for (kind, first, span), amount in zip(rows[["kind", "first", "span"]].tolist(), amounts, strict=True):
@@ -131,7 +133,8 @@ def _to_busiest_host(fabric: Fabric, rows: np.ndarray, amounts: np.ndarray) -> f
 
 
 def _mirror_loads(site: Site) -> list[MirrorLoad]:
-    """The census crosses a switch down and back. The mirror tests are few, and are counted as if they went with it."""
+    """Each tier's steady copies beside its mirrors' limit. The census crosses a switch down and back. The mirror tests
+    are few, and are counted as if they went with it."""
     fabric, rates, sizes = site.fabric, site.rates, np.diff(site.fabric.rack_start)
     crossing = Multipath(fabric).spread(rates.census * sizes + rates.mirror_tests * len(fabric) / max(len(sizes), 1))
     steady = crossing * (2 + (fabric.egress != EGRESS_NONE) + (fabric.egress == EGRESS_ALL))

@@ -33,7 +33,8 @@ class CountedRounds(ABC, Generic[Counts]):
         self._sent.append(sent)
 
     def settle(self, was_sound: Callable[[Round], bool], now: float) -> None:
-        """Call it before any round is released. One in which the prober may itself have dropped some is not counted."""
+        """Counts the rounds that are due, except any in which the prober may itself have dropped probes. Call it before
+        any round is released."""
         while self._sent and now > self._sent[0].ended_at + self._waits_s:
             if was_sound(sent := self._sent.pop(0)) and now < sent.ended_at + 2 * self._waits_s:
                 self._count(sent)

@@ -30,7 +30,8 @@ class Exclusions:
         return orders._replace(avoided=avoided, streams=streams, boosts=boosts)
 
     def allowed(self, segments: np.ndarray, avoided: Avoided) -> np.ndarray:
-        """Without those that are for something excluded, or that have no way round it. `avoided` is from `orders`."""
+        """The segments, less those that are for something excluded or have no way round it. `avoided` is from
+        `orders`."""
         if not self._restriction.gates:
             return segments
         kind, first, via = segments["kind"], segments["first"], segments["via"]

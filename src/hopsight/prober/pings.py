@@ -24,7 +24,7 @@ class Pings:
         self._next_slice = 0
 
     def segments(self, asked: tuple[str, ...], racks: range, restriction: Restriction, next_slice: int) -> np.ndarray:
-        """For those of the `asked` ToRs that are above this prober's `racks`; none until a round is due."""
+        """The pings for the `asked` ToRs that are above this prober's `racks`; none until a round is due."""
         fabric, rows = self._fabric, list[tuple]()
         for tor in (fabric.number.get(name, 0) for name in asked if next_slice >= self._next_slice):
             if tor - fabric.first_tor in racks and not restriction.is_excluded[tor]:

@@ -26,7 +26,7 @@ class Prepared(NamedTuple):
 
 
 class Former(NamedTuple):
-    """Enough to look over the last slices that were sent by it."""
+    """What is kept of the previous topology: enough to look over the last slices that were sent by it."""
 
     version: Version
     losses: LossDetector

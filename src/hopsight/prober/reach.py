@@ -21,7 +21,8 @@ class Reach:
         self._foreign_tops = np.flatnonzero(~self._reached[prober] & (graph.level == 0)).tolist()
 
     def avoiding_others(self, avoided: Avoided) -> Avoided:
-        """What lies only below the other probers' switches then has no way home, and is avoided too."""
+        """Adds the other probers' top switches to what is avoided. What lies only below the other probers' switches
+        then has no way home, and is avoided too."""
         if not self._foreign_tops:
             return avoided
         return avoided._replace(switches=tuple(sorted({*avoided.switches, *self._foreign_tops})))
@@ -40,7 +41,7 @@ class Reach:
         return np.where(is_private, can[self._prober], is_mine), np.where(is_private, can.sum(axis=0).clip(1), senders)
 
     def sendable(self, rows: np.ndarray, avoided: Avoided) -> np.ndarray:
-        """Without the loopbacks whose only ways are another prober's. `avoided` is from `avoiding_others`."""
+        """The rows, less the loopbacks whose only ways are another prober's. `avoided` is from `avoiding_others`."""
         if self._is_whole:
             return rows
         has_way_home = open_below_tops(self._graph, np.array(avoided.switches, np.int64))[1]

@@ -26,14 +26,14 @@ class Rests:
         self._until[self._peers.name] = max(self._until.get(self._peers.name, told_at), self.lossy_until)
 
     def note_pause(self, seconds: float, now: float) -> None:
-        """Pauses add up until it has run for REST_S without one."""
+        """Notes a pause of this prober. Pauses add up until it has run for REST_S without one."""
         self._paused_s = seconds + self._paused_s * (now - seconds - self._woke_at < REST_S)
         self._woke_at = now
         if self._paused_s > MOST_PAUSED_S:
             self._until[self._peers.name] = now + REST_S
 
     def note_round(self, is_deaf: bool, heard_at: float, now: float) -> None:
-        """At the start of each round of the baseline."""
+        """Notes, as a round of the baseline starts, whether this prober hears replies. One that is cut off rests."""
         self._deaf_rounds = (self._deaf_rounds * (heard_at == self._heard_at) + 1) * is_deaf
         self._heard_at = heard_at
         if self.is_cut_off:
@@ -47,7 +47,7 @@ class Rests:
         self._until[prober] = now + resting.seconds - resting.age_s
 
     def at_work(self, probers: list[str], now: float) -> list[str]:
-        """Those of them that share the racks. If all would rest, none does. It tells the others of its own rest."""
+        """The probers that share the racks now. If all would rest, none does. It tells the others of its own rest."""
         self.tell(probers, self._until.get(self._peers.name, now) - now, now)
         return [name for name in probers if self._until.get(name, now) <= now] or probers
 

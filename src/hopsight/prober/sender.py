@@ -123,7 +123,8 @@ class Sender:
         return self.due_at - self._early_s
 
     def _send(self, rounds: list[Round], now: float) -> None:
-        """Other threads may still be at this slice until the next is due. Meanwhile none of its replies is late."""
+        """Sends one slice. Other threads may still be at this slice until the next is due. Meanwhile none of its
+        replies is late."""
         work = Slice(rounds, self.next_slice, self.due_at)
         self._flights.sent_at[work.number % SLICES_KEPT] = math.inf
         if not self._is_threaded:

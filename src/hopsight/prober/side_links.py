@@ -58,7 +58,8 @@ class SideLinks(CountedRounds[SideCounts]):
         return self._afforded(rows, wanted, borrow)
 
     def _count(self, sent: Round) -> None:
-        """The far end may end IP-in-IP in only one family, so the other's loss counts once one of it has returned."""
+        """Counts a round's loopbacks over each side link. The far end may end IP-in-IP in only one family, so the
+        other's loss counts once one of it has returned."""
         names, graph, rows = self._site.fabric.names, self._site.graph, sent.plan.segments
         for row, own in zip(rows, np.split(sent.rows["state"], np.cumsum(sent.plan.counts)), strict=False):
             states = own[own != UNSENT]

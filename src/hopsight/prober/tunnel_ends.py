@@ -48,7 +48,8 @@ class TunnelEnds:
         return self._has_open and next_slice >= self._next_slice
 
     def segments(self, restriction: Restriction, next_slice: int, borrow: Callable[[float], float]) -> np.ndarray:
-        """`borrow` gives what the allowance can spare of so many probes."""
+        """The loopbacks that test whether each switch ends each family's tunnels. `borrow` gives what the allowance can
+        spare of so many probes."""
         self._next_slice, level = next_slice + EVERY_SLICES, self._site.fabric.level
         is_settled = self._has_returned | ~self._is_tested | restriction.is_excluded
         edges = sorted({0, self._site.fabric.first_tor, len(level), *(1 + np.flatnonzero(np.diff(level))).tolist()})
@@ -73,7 +74,7 @@ class TunnelEnds:
         self._sent.append(sent)
 
     def settle(self, counters: Counter[str], now: float) -> None:
-        """The rows of a round that is reported may be another's."""
+        """Notes which tests have returned. The rows of a round that is reported may be another's."""
         while self._sent and now > self._sent[0].ended_at + PATIENCE_S:
             if not (sent := self._sent.pop(0)).is_reported:
                 back = np.flatnonzero(sent.rows["state"] >= PROMPT)
@@ -86,7 +87,7 @@ class TunnelEnds:
                 counters["switches_with_one_tunnel"] = int(has_one.sum())
 
     def _withhold(self) -> None:
-        """In place, since the writers read it."""
+        """Updates `is_withheld` in place, since the writers read it."""
         by_ipv4, by_ipv6 = self._has_returned
         self.is_withheld[:] = self._is_tested & np.array([by_ipv6 & ~by_ipv4, ~by_ipv6])
         self._has_open = bool((self._is_tested & ~self._has_returned).any())

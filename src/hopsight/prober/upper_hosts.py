@@ -45,7 +45,8 @@ class UpperHosts(CountedRounds[UpperCounts]):
         return next((name for name in at_work if name in names and self._reached[names.index(name), switch]), None)
 
     def _count(self, sent: Round) -> None:
-        """A NIC counts only if it answered in the round before, and was slow in neither."""
+        """Counts a round's probes to the hosts above the racks. A NIC counts only if it answered in the round before,
+        and was slow in neither."""
         fabric, size, is_sent = self._site.fabric, len(self._switch_of), sent.rows["state"] != UNSENT
         nics, state = sent.rows["nic"][is_sent] - len(fabric.nic_address), sent.rows["state"][is_sent]
         classes = np.repeat(sent.plan.segments["traffic"], sent.plan.counts)[is_sent]

@@ -37,7 +37,7 @@ LEAST_HEAVY = 3  # probes: fewer in one round are no heavy loss, however few wer
 
 @dataclass(eq=False)
 class Job:
-    """Its arrays have a row for each leg in each class."""
+    """One verification. Its arrays have a row for each leg in each class."""
 
     streams: np.ndarray  # SEGMENT
     rates: np.ndarray  # from all probers together; 0 if this topology lacks the leg
@@ -54,7 +54,8 @@ class Job:
         return np.asarray(self.missed * self.senders.clip(1, VERIFY_EASES_AFTER // 2) >= VERIFY_EASES_AFTER)
 
     def told(self) -> np.ndarray:
-        """Its counts. Light loss that goes on much the same once a stream is eased was no policer's before either."""
+        """The counts to report. Light loss that goes on much the same once a stream is eased was no policer's before
+        either."""
         (sent_before, lost_before), (sent_after, lost_after) = self.light
         goes_on = (lost_after >= LEAST_HEAVY) & (2 * lost_after * sent_before >= lost_before * sent_after)
         counts = self.counts.copy()
@@ -81,11 +82,13 @@ class Verifier:
         self._next_slice = 0
 
     def follow(self, wanted: Sequence[Verification], now: float) -> None:
-        """Those that the ledger has. Each is sent for its own time from when it is first heard of, and no longer."""
+        """Takes on the verifications that the ledger has. Each is sent for its own time from when it is first heard of,
+        and no longer."""
         self._jobs = {asked.id: self._jobs.get(asked.id) or self._job_of(asked, now) for asked in wanted}
 
     def change_to(self, site: Site, caps: NicCaps) -> None:
-        """Another version of the topology. Each job keeps its counts, and finds its legs again by their names."""
+        """Changes to another version of the topology. Each job keeps its counts, and finds its legs again by their
+        names."""
         self._site, self._caps = site, caps
         for job in self._jobs.values():
             new = self._job_of(job.asked, 0.0)
@@ -93,7 +96,7 @@ class Verifier:
             job.rates = np.minimum(job.rates, new.rates)
 
     def counts(self) -> dict[str, np.ndarray]:
-        """For each verification: by leg, class and COUNTS."""
+        """Each verification's counts, by leg, class and COUNTS."""
         return {name: job.told().reshape(-1, self._site.classes, len(COUNTS)) for name, job in self._jobs.items()}
 
     def is_due(self, next_slice: int, now: float) -> bool:
@@ -108,8 +111,8 @@ class Verifier:
     def segments(
         self, avoided: Avoided, probers: int, pace: float, borrow: Callable[[float], float], now: float
     ) -> tuple[np.ndarray, Avoided]:
-        """`borrow` gives what the allowance can spare of so many probes. Until `note_sent`, a segment's `ordered_by`
-        is its stream's number."""
+        """The next round's probes for the verifications, and what they avoid. `borrow` gives what the allowance can
+        spare of so many probes. Until `note_sent`, a segment's `ordered_by` is its stream's number."""
         jobs = self._jobs.values()
         rows = join([job.streams for job in jobs])
         wanted = (
@@ -133,7 +136,8 @@ class Verifier:
             streams = streams - len(job.streams)
 
     def settle(self, was_sound: Callable[[Round], bool], now: float) -> None:
-        """Call it before any round is released. One in which the prober may itself have dropped some is not counted."""
+        """Counts the rounds that are due, except any in which the prober may itself have dropped probes. Call it before
+        any round is released."""
         for sent in [sent for sent in self._sent if now > sent.round.ended_at + ROUND_S]:
             if not sent.is_glanced_at and was_sound(sent.round):
                 self._back_off(sent)
@@ -144,8 +148,8 @@ class Verifier:
                 self._sent.remove(sent)
 
     def _back_off(self, sent: Sent) -> None:
-        """Heavy loss may be a policer's, which would take the baseline's probes too. So may light loss, and
-        then it ends at a slightly lower rate, as a link's would not."""
+        """Slows the streams that lose probes. Heavy loss may be a policer's, which would take the baseline's probes
+        too. So may light loss, and then it ends at a slightly lower rate, as a link's would not."""
         job, counts = sent.job, _count(sent)
         is_heavy, was_eased, is_current = _is_heavy(counts), job.is_eased, sent.rates == job.rates
         job.missed = np.where(is_heavy, 0, job.missed + (counts[:, LOST] + counts[:, UNANSWERED]) * is_current)
@@ -192,7 +196,7 @@ class Verifier:
 
 
 def _count(sent: Sent) -> np.ndarray:
-    """A probe is LOST only if no busy host explains it; or else it is UNANSWERED."""
+    """Each stream's counts in a round. A probe is LOST only if no busy host explains it; or else it is UNANSWERED."""
     rows, size = sent.round.rows, len(sent.rates)
     state, is_own = rows["state"], (sent.streams >= 0) & (rows["state"] != UNSENT)
     is_prompt, is_missing = (state == PROMPT) | (state == QUEUED), (state < PROMPT) | (state == CHANGED)
@@ -205,7 +209,7 @@ def _count(sent: Sent) -> np.ndarray:
 
 
 def _add_counts(sent: Sent) -> None:
-    """To its job's. What a policer may have taken is UNANSWERED too."""
+    """Adds a round's counts to its job's. What a policer may have taken is UNANSWERED too."""
     job, counts = sent.job, _count(sent)
     is_heavy = _is_heavy(counts)
     may_be_policed = (is_heavy | ~sent.is_eased) & (sent.rates > LEAST_VERIFY_RATE)

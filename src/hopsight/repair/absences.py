@@ -16,7 +16,8 @@ UNPLACED_LOSS = "ambiguous_loss", "unobserved_loss"
 
 
 def absences(parts: Parts, works: Iterable[Work]) -> dict[Place, str]:
-    """Each with the gravest of its reasons: faulty, maintenance, down or shut."""
+    """The parts that carry no traffic or should not, each with the gravest of its reasons: faulty, maintenance, down or
+    shut."""
     notices = (notice for notice in parts.picture.notices if notice.kind in PORTS)
     found = {Place(notice.switch, host): PORTS[notice.kind] for notice in notices for host in notice.ports.values()}
     claims = [alert.claim for alert in parts.alerts.worst_first()]
@@ -28,15 +29,16 @@ def absences(parts: Parts, works: Iterable[Work]) -> dict[Place, str]:
 
 
 def exposed_places(claim: AlertEvent, wiring: Wiring) -> list[Place]:
-    """Those behind which the servers that it affects are. Not a chip's links, if that may have a prober's port or
-    that of a server above the racks."""
+    """The places behind which lie the servers that an alert affects. Not a chip's links, if that may have a prober's
+    port or that of a server above the racks."""
     places, fabric = [*_broken(claim, wiring)], wiring.fabric
     is_vague = claim.switch in fabric.upper_switches or any(place.peer in fabric.prober_names for place in places)
     return faulty_places(claim, wiring) if is_vague else places
 
 
 def _broken(claim: AlertEvent, wiring: Wiring) -> Iterator[Place]:
-    """A congested part counts too, since it can take no more traffic. A chip stands for its links."""
+    """The parts that an alert takes out of a drain's count. A congested part counts too, since it can take no more
+    traffic. A chip stands for its links."""
     fabric = wiring.fabric
     if claim.is_of_group or claim.switch not in fabric.number:
         yield from faulty_places(claim, wiring)
@@ -65,7 +67,8 @@ def mitigations(picture: Picture, wiring: Wiring, alerts: AlertState) -> dict[st
 
 
 def _is_otherwise_sound(switch: str, parts: Parts) -> bool:
-    """An alert may name one link of a switch that loses on others too. So the rest must be healthy, or out as well."""
+    """Whether the switch is sound but for its alerted link. An alert may name one link of a switch that loses on others
+    too. So the rest must be healthy, or out as well."""
     number = parts.wiring.fabric.number.get(switch)
     return number is not None and (
         parts.picture.own_reasons[number] in HEALTHY_ON_LINKS or bool(_why_unused(Place(switch), parts))
@@ -73,7 +76,8 @@ def _is_otherwise_sound(switch: str, parts: Parts) -> bool:
 
 
 def _why_unused(place: Place, parts: Parts) -> str:
-    """Empty if it may be in use. A switch that is cut off from the probers still joins any two switches below it."""
+    """Why a part is not in use; empty if it may be. A switch that is cut off from the probers still joins any two
+    switches below it."""
     wiring = parts.wiring
     if place.peer and place in parts.shut:
         return f"the link {place} is shut"
@@ -89,8 +93,8 @@ def _why_unused(place: Place, parts: Parts) -> str:
 
 
 def _has_loss_beside(switch: int, parts: Parts) -> bool:
-    """A switch that is back with no mirror and no IP-in-IP still seems to be off. What it drops shows only as loss
-    near its neighbours that nothing accounts for."""
+    """Whether there is unexplained loss at or next to the switch. A switch that is back with no mirror and no IP-in-IP
+    still seems to be off. What it drops shows only as loss near its neighbours that nothing accounts for."""
     wiring = parts.wiring
     near = {switch, *wiring.lower[wiring.upper == switch].tolist(), *wiring.upper[wiring.lower == switch].tolist()}
     return any(n.kind in UNPLACED_LOSS and wiring.fabric.number.get(n.switch) in near for n in parts.picture.notices)

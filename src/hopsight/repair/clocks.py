@@ -17,7 +17,8 @@ AGREE_S = 5.0  # chosen: more than a node's report or an alert's event takes to 
 
 
 def of_clock(own: str, nodes: Mapping[str, Mapping[str, float]], since: float, now: float) -> Iterator[Happening]:
-    """Nothing while most probers and analyzers have this node's time. `nodes` has their counters, from a fresh view."""
+    """A happening if this node's clock differs from that of half the probers and analyzers. `nodes` has their counters,
+    from a fresh view."""
     ahead_s = _ahead_s(nodes, now)
     apart_s = [abs(seconds) for seconds in ahead_s if not -AGREE_S <= seconds <= AGREE_S + STALE_AFTER_S]
     if apart_s and 2 * len(apart_s) >= len(ahead_s):
@@ -66,7 +67,8 @@ class AlertTimes:
         self._known: dict[str, dict[tuple[int, float], AlertEvent]] = {}  # by switch, and by `seq` and `at` as written
 
     def of(self, alert: Alert, before: Before, now: float) -> Alert:
-        """Its events that are new here came after `before`, or within the alert if that was open then."""
+        """The alert with its times on this node's clock. New events came after `before`, or within the alert if that
+        was open then."""
         known, began = self._known.get(alert.fired.switch, {}), before.start_of(alert)
 
         def timed(event: AlertEvent) -> AlertEvent:

@@ -49,7 +49,7 @@ def check_drain(
     members: Members = UNKNOWN,
     works: Collection[Work] = (),
 ) -> DrainReport:
-    """With `since`, by the monotonic clock, it relies only on what later probes have shown."""
+    """Judges a drain. With `since`, by the monotonic clock, it relies only on what later probes have shown."""
     reserved = {Place(work.switch, work.peer) for work in works}
     given = absent, asked, least, since, members, reserved
     reports = (_Drain(labels, parts, tiers, *given).report() for tiers in tiers_of(labels.wiring))
@@ -78,7 +78,7 @@ def settled(check: Callable[[float], DrainReport], asked_at: float, now: float) 
 
 
 def at_last(check: Callable[[float], DrainReport], asked_at: float) -> DrainReport:
-    """As `settled`, with no more time to wait."""
+    """The report that `settled` would give, with no more time to wait."""
     return _so_far(check, asked_at)[0]
 
 
@@ -137,7 +137,8 @@ class _Drain:
         return is_there
 
     def _may_be_in_use(self, tiers: Tiers) -> np.ndarray:
-        """For each part. If a rack answers though all its ways seem to be out, any of them may be back."""
+        """For each part, whether it may be in use. If a rack answers though all its ways seem to be out, any of them
+        may be back."""
         parts, fabric = self._parts, self._fabric
         is_so = ~parts.still_out(self._since)
         paths = Remains(self._wiring, tiers, is_so).paths
@@ -189,7 +190,8 @@ class _Drain:
         )
 
     def _verdict(self, cut_off: np.ndarray, unseen: list[str]) -> tuple[str, str]:
-        """What is unsafe by the topology and the ledger alone is so without any view."""
+        """The drain's verdict, and its sentence. What is unsafe by the topology and the ledger alone is so without any
+        view."""
         if danger := self._danger(cut_off):
             return "unsafe", UNSAFE.format(danger)
         if doubt := self._doubt(unseen):
@@ -231,7 +233,7 @@ class _Drain:
         return before, after
 
     def _detour_as_reserved(self) -> str | None:
-        """For a part that is out just now, as in `_clash`."""
+        """Why a part that is out just now may not be drained: with the other maintenance, it would force a detour."""
         is_asked = ~self._without(np.ones_like(self._parts.is_out), self._asked)
         if not (self._reserved and (is_asked & self._parts.is_out).any()):
             return None
@@ -244,7 +246,8 @@ class _Drain:
         return None
 
     def _clash(self) -> str | None:
-        """With the other maintenance, by the topology alone: a part that is out just now may soon be back."""
+        """Why the drain clashes with the other maintenance, by the topology alone: a part that is out may soon be
+        back."""
         if not self._reserved:
             return None
         (before, after), whole = self._as_reserved, self._whole
@@ -313,7 +316,7 @@ class _Drain:
 
     @cached_property
     def _legs_left(self) -> list[Place]:
-        """Of the bonds that the drain touches, the legs that it leaves; or both, if it leaves neither."""
+        """The legs that the drain leaves of the bonds that it touches; or both, if it leaves neither."""
         mates, is_left = self._fabric.bond_mate, self._after.nics
         nics = self._nics[mates[self._nics] != self._nics]
         return [*map(self._wiring.place_of_nic, nics[is_left[nics] | ~is_left[mates[nics]]][: MOST_LEGS + 1].tolist())]
@@ -356,7 +359,7 @@ class _Drain:
         ]
 
     def _short_of(self, remains: Remains) -> tuple[np.ndarray, np.ndarray]:
-        """Of the racks and the hosts that the drain touches, those that keep too little."""
+        """The racks and the hosts that the drain touches and that keep too little."""
         racks, hosts, whole = self._racks, self._hosts, self._whole
         return (
             racks[remains.paths[racks] < self._needed(racks)],

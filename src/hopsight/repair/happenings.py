@@ -27,7 +27,7 @@ OUT_OF_SIGHT = [reason for reason in Reason if reason.coverage == "unobserved" a
 
 
 def coverage_of(picture: Picture, slots: np.uint64) -> np.ndarray:
-    """As SWITCH, with any gap in those slots."""
+    """A picture's coverage as SWITCH rows, with any gap in those slots."""
     switches, is_healthy = np.zeros(len(picture.fabric), SWITCH), np.isin(picture.reasons, HEALTHY_ON_LINKS)
     floors, port_floors = picture.floors()
     is_healthy &= not picture.blind
@@ -47,14 +47,14 @@ def faulty_places(claim: AlertEvent, wiring: Wiring) -> list[Place]:
 
 
 def switches_in_place_of_links(claim: AlertEvent) -> Iterator[Place]:
-    """Where it says that the fault is on a link, or else in a switch."""
+    """Where the alert says that the fault is on a link, or else in a switch."""
     for causes in (part.either.causes for part in claim.all_parts if part.peer and part.either):
         if any(cause.kind == "link" for cause in causes):
             yield from (Place(switch) for cause in causes if cause.kind == "fault" for switch in cause.switches)
 
 
 def scope_of(claim: AlertEvent, fabric: Fabric) -> str:
-    """That of its widest part."""
+    """The scope of an alert's widest part."""
     if claim.is_of_group:
         return "group"
     if width := max(part.width for part in claim.all_parts):
@@ -101,7 +101,8 @@ def as_mitigated(alert: Happening, why: str, since: float, now: float) -> Happen
 
 
 def cut_out_mitigations(known: dict[tuple[str, str, str], Happening]) -> None:
-    """A node that was away files an open alert for all that time. Another may have seen it mitigated meanwhile."""
+    """Takes the times in which each alert was mitigated out of its spans. A node that was away files an open alert for
+    all that time. Another may have seen it mitigated meanwhile."""
     for seen in [each for each in known.values() if each.kind == MITIGATED]:
         alert = known.get((seen.source, seen.switch, seen.tag.partition("/")[0]))
         if alert and (spans := without(alert.spans, seen.spans)):
@@ -109,7 +110,7 @@ def cut_out_mitigations(known: dict[tuple[str, str, str], Happening]) -> None:
 
 
 def is_in_service(happening: Happening) -> bool:
-    """Whether it is an alert whose parts carry traffic."""
+    """Whether the happening is an alert whose parts carry traffic."""
     return happening.source == "alert" and happening.kind != MITIGATED
 
 
@@ -125,7 +126,7 @@ def _past_places(alert: Alert, wiring: Wiring) -> Iterable[tuple]:
 
 
 def within(happening: Happening, since: float, until: float) -> Happening:
-    """Without the places that an alert named only at other times."""
+    """The happening without the places that an alert named only at other times."""
     places = [place for place in happening.places if not place[4:] or (place[4] <= until and since <= place[5])]
     return as_of(happening, until)._replace(places=places)
 

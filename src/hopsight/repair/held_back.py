@@ -17,7 +17,7 @@ UNSEEN_S = 20.0  # derived: loss that came back since the last look would keep i
 
 
 def is_held_back(alert: Alert, wiring: Wiring, works: Iterable[Work]) -> bool:
-    """Whether it names only links that were in maintenance as it fired, and still are.
+    """Whether the alert names only links that were in maintenance as it fired, and still are.
 
     A link that has left the topology has no upper end, so the ends are compared in either order.
     """
@@ -66,8 +66,9 @@ class Holds:
     def lasts(
         self, alert: Alert, is_in_maintenance: bool, clean_s: float, now: float, ended_s: float = math.inf
     ) -> bool:
-        """`is_in_maintenance` is the answer of `is_held_back`, and `ended_s` that of `since_its_end_s`. By that, a node
-        that did not see the end takes the hold up, if the link has been clean ever since."""
+        """Whether the alert is still kept from the pager. `is_in_maintenance` is the answer of `is_held_back`, and
+        `ended_s` that of `since_its_end_s`. By that, a node that did not see the end takes the hold up, if the link has
+        been clean ever since."""
         with self._lock:
             name = alert.fired.switch, alert.raised.seq
             worked_at, held_at = self._held.pop(name, (-math.inf, -math.inf))
@@ -84,7 +85,8 @@ class Holds:
 
 
 def _began_before(work: Work, alert: Alert) -> bool:
-    """By the ledger's order. A record of 0.2.0 has only its writer's clock."""
+    """Whether the maintenance began before the alert, by the ledger's order. A record of 0.2.0 has only its writer's
+    clock."""
     if work.after_event is None:
         return (work.since or work.at) <= alert.fired.at
     return work.after_event < alert.position

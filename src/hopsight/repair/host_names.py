@@ -20,8 +20,8 @@ class HostNames:
                 names[form] = None if form in names else host
 
     def meant(self, given: Iterable[str], named: set[str]) -> dict[str, str]:
-        """For those of the given names that mean one host: its name, or its address. `named` are the hosts that
-        the same request has as the topology spells them.
+        """The host's name or address for each given name that means one host. `named` are the hosts that the same
+        request has as the topology spells them.
 
         Two names with different domains are two machines, such as a server and its BMC, or two halls' servers. If both
         could be one host, neither is taken for it.
@@ -50,7 +50,7 @@ def _forms_of(name: str) -> list[str]:
 
 
 def _address_in(name: str) -> str | None:
-    """Without its prefix length. A RoCE GID holds an IPv4 address."""
+    """The address that a name spells, without its prefix length. A RoCE GID holds an IPv4 address."""
     if found := ADDRESS.fullmatch(name):
         with suppress(OSError):
             packed = socket.inet_pton(socket.AF_INET6, found[1] if ":" in found[1] else f"::ffff:{found[1]}")

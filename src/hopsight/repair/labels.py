@@ -27,7 +27,7 @@ class Selection(NamedTuple):
 
 class Labels:
     def __init__(self, wiring: Wiring, labels: Mapping[str, Label], before: "Labels | None" = None) -> None:
-        """It takes from `before` what has not changed."""
+        """What has not changed is taken from `before`."""
         self.wiring, self.labels, self.names = wiring, labels, sorted(labels)
         self.members: dict[str, np.ndarray] = {}
         for name in self.names:
@@ -50,7 +50,7 @@ class Labels:
                     self._of_uppers[host].append(number)
 
     def is_host(self, name: str) -> bool:
-        """Whether it is probed, in a rack or above them."""
+        """Whether the host is probed, in a rack or above them."""
         return name in self.wiring.host_number or name in self._uppers
 
     def among(self, hosts: np.ndarray, uppers: Iterable[str] = ()) -> dict[str, int]:
@@ -96,7 +96,7 @@ class Labels:
         return name in self.wiring.host_number or name in self._of_uppers
 
     def _meant(self, terms: Collection[str]) -> dict[str, str]:
-        """For those that are a host's name or address in another spelling."""
+        """The host for each term that is a host's name or address in another spelling."""
         switches, named = self.wiring.unprobed.number, set(filter(self.is_listed, terms))
         others = [it for it in terms if not (it in named or it in switches or it in self.members or is_glob(it))]
         return self.wiring.host_names.meant(others, named) if others else {}
@@ -118,7 +118,7 @@ class Labels:
         )
 
     def _with_unprobed_ports(self, terms: set[str], is_chosen: np.ndarray) -> list[str]:
-        """Of the hosts that those terms mean, or that are chosen."""
+        """The hosts with ports that are not probed, among those that the terms mean or that are chosen."""
         if not self._unprobed:
             return []
         known, switches = self.wiring.host_number, self.wiring.unprobed.names
@@ -150,14 +150,15 @@ class Labels:
         return [(nic, address_text(self.wiring.fabric, key, family)) for nic, key in keys for family in (4, 6)]
 
     def _may_mean_more(self, term: str) -> bool:
-        """Whether it may also stand for hosts that are not probed, whose names an api node does not have."""
+        """Whether the term may also stand for hosts that are not probed, whose names an api node does not have."""
         fabric = self.wiring.fabric
         if term in self.members or not is_glob(term):
             return term in fabric.with_unprobed_hosts
         return has_unprobed_hosts(fabric.untested)
 
     def select_devices(self, names: list[str]) -> Selection:
-        """An inventory lists switches too, and a ToR's owner is not that of its servers."""
+        """The hosts that an inventory's names mean, passing over switches. An inventory lists switches too, and a ToR's
+        owner is not that of its servers."""
         known, switches = self.wiring.host_number, self.wiring.fabric.number
         others = [name for name in dict.fromkeys(names) if name not in known and name not in switches]
         addressed = self._by_address(others)

@@ -18,7 +18,7 @@ MOST_LEGS = 400  # chosen: of bonds, whose counters are read for one drain
 
 
 class Cables(NamedTuple):
-    """Of one bundle that carries traffic, or of one leg of a bond."""
+    """The cables of one bundle that carries traffic, or of one leg of a bond."""
 
     most: int  # how many may be up
     up: list[list[float]]  # for each of its ends: when each member was last seen to be up, by the monotonic clock
@@ -33,7 +33,7 @@ UNKNOWN: Members = {}
 
 
 def members_near(source: Prometheus | None, wiring: Wiring, drained: Iterable[Place]) -> Members:
-    """For the bundles that the drain may rely on, those nearest to the racks first."""
+    """The members of the bundles that the drain may rely on, those nearest to the racks first."""
     if not source or not (bundles := [*map(wiring.place_of_link, bundles_near(wiring, drained))]):
         return {}
     ends = {

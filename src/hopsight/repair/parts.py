@@ -23,7 +23,8 @@ RETURN_S = 4.0  # measured: a switch that is back with no mirror may read as off
 
 
 class Parts:
-    """Unless it says otherwise, an array has an entry for each of `Wiring.positions`. Times are monotonic."""
+    """What is known of the parts. Unless it says otherwise, an array has an entry for each of `Wiring.positions`. Times
+    are monotonic."""
 
     def __init__(self, picture: Picture, wiring: Wiring, alerts: AlertState) -> None:
         self.picture, self.wiring, self.alerts = picture, wiring, alerts
@@ -39,7 +40,7 @@ class Parts:
         return np.asarray(is_so & ~self.is_out)
 
     def still_out(self, since: float) -> np.ndarray:
-        """Whether it is out, by a view that would show if it had been back by then."""
+        """Whether each part is out, by a view that would show if it had been back by then."""
         return self.is_out & (self.picture.made_after > since + RETURN_S)
 
     @cached_property
@@ -69,14 +70,15 @@ class Parts:
 
     @cached_property
     def _lacks_only_copies(self) -> np.ndarray:
-        """For each switch: a ToR without a working mirror. Its hosts' replies and the copies above show its links."""
+        """For each switch: whether it is a ToR without a working mirror. Its hosts' replies and the copies above show
+        its links."""
         is_so = np.isin(self.picture.own_reasons, (Reason.no_mirror_session, Reason.mirror_silent))
         is_so[: self.wiring.fabric.first_tor] = False
         return is_so
 
     @cached_property
     def shut(self) -> set[Place]:
-        """Routing is seen to go round these."""
+        """The places that routing is seen to go round."""
         picture = self.picture
         said = {self.wiring.place(n.switch, n.peer) for n in picture.notices if n.kind in SHUT}
         return set(filter(self._is_still_out, said | {*map(Place, picture.off)}))
@@ -94,7 +96,8 @@ class Parts:
 
     @cached_property
     def is_out(self) -> np.ndarray:
-        """A server that does not answer may be at work. Its port is out only if its ToR is seen to send it nothing."""
+        """Whether each link and port is seen to be out of service. A server that does not answer may be at work. Its
+        port is out only if its ToR is seen to send it nothing."""
         wiring, fabric, is_out = self.wiring, self.wiring.fabric, np.zeros(len(self.carried_at), bool)
         is_out[[at for place in self.shut | self.dead for at in wiring.positions(place)]] = True
         # Of a switch that is off, it is only seen that its links from live switches on the probers' side are shut.
@@ -108,7 +111,8 @@ class Parts:
         return is_out
 
     def links_left_below(self, switch: int) -> int:
-        """How many of its links to the switches below it, to its own level, or that are not probed, may be up."""
+        """How many of the switch's links to the switches below it, to its own level, or that are not probed, may be
+        up."""
         links = np.flatnonzero(self.wiring.upper == switch)
         is_stopped = (age_in(self._link_codes[links]) == STOPPED) & self.is_in_sight[self.wiring.lower[links]]
         is_stopped &= Place(self.wiring.fabric.names[switch]) in self.shut
@@ -116,14 +120,16 @@ class Parts:
         return int(np.count_nonzero(~self.is_out[self.links][links] & ~is_stopped)) + unprobed
 
     def _said_to_be_off(self) -> np.ndarray:
-        """For each NIC. The two of a bond have one address, so its ToR counts too."""
+        """For each NIC, whether a notice says that it is off. The two of a bond have one address, so its ToR counts
+        too."""
         notices, nics_with = (it for it in self.picture.notices if it.kind == "hosts_off"), self.wiring.nics_with
         is_so = np.zeros(len(self.wiring.fabric.nic_host), bool)
         is_so[[nic for each in notices for address in each.ports for nic in nics_with(each.switch, address)]] = True
         return is_so
 
     def _is_still_out(self, place: Place) -> bool:
-        """A notice or an alert outlasts its evidence. It counts only while probes go on, and none gets through."""
+        """Whether a part that was reported as out of service still is. A notice or an alert outlasts its evidence. It
+        counts only while probes go on, and none gets through."""
         ends = [self.wiring.fabric.number.get(end) for end in place if end]
         is_probed = all(end is not None and not self.picture.is_unprobed[end] for end in ends)
         if is_probed and place.peer and (lower := ends[1]) is not None and not self.is_in_sight[lower]:

@@ -20,7 +20,7 @@ class Spell(NamedTuple):
 
 
 def labels_named(known: Labels, entries: Sequence[str]) -> list[str]:
-    """All that those entries of `Labels.select` may mean, whether or not they exist now."""
+    """All the labels that those entries of `Labels.select` may mean, whether or not they exist now."""
     whole = [entry for entry in entries if re.fullmatch(LABEL_PATTERN, entry)]
     matcher, terms = Matcher(len(known.wiring.fabric.nic_host)), list[str]()
     for entry in (entry for entry in entries if "=" in entry and entry not in known.labels):
@@ -46,14 +46,15 @@ def spells_of(history: LabelHistory) -> Iterator[Spell]:
 
 
 def life_of(history: LabelHistory) -> tuple[float, float] | None:
-    """From when it was last given anew, until it was removed."""
+    """The span from when a label was last given anew until it was removed."""
     if history.present:
         return history.present.start, math.inf
     return (history.changes[-1].began, history.changes[-1].at) if history.changes else None
 
 
 def as_during(known: Labels, histories: Mapping[str, LabelHistory], span: tuple[float, float]) -> Labels:
-    """Each of those has all the hosts that had it at any time in the span. The other labels stay as they are now."""
+    """The labels, each with all the hosts that had it at any time in the span. The other labels stay as they are
+    now."""
     changed = {name: history for name, history in histories.items() if history.changes}
     labels = {name: label for name, label in known.labels.items() if name not in changed}
     for name, history in changed.items():

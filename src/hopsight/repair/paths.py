@@ -97,7 +97,7 @@ class Paths:
         return unprobed.relying(self.tors, np.ones_like(is_shut), is_shut, is_shut)
 
     def crosses(self, place: Sequence[Any]) -> bool:
-        """Of a place as a Happening has it."""
+        """Whether the paths cross a place, given as a Happening has it."""
         switch, peer = place[:2]
         return peer in self.hosts or (switch in self.switches and (peer is None or peer in self.switches))
 

@@ -15,11 +15,11 @@ MOST_STEPS = 25_000_000  # chosen
 
 
 class BadQuestion(Exception):
-    """It cannot be answered as it is put."""
+    """A question that cannot be answered as it is put."""
 
 
 def most_names(nics: int) -> int:
-    """In one request, for a topology with so many NICs."""
+    """The most names that one request may have, for a topology with so many NICs."""
     return nics + SPARE_NAMES
 
 
@@ -37,7 +37,7 @@ def split_term(term: str, switches: Container[str]) -> tuple[str, str | None]:
 
 
 class Matcher:
-    """For one request. Each method raises BadQuestion before it begins work that would pass the bound."""
+    """Matches names for one request. Each method raises BadQuestion before it begins work that would pass the bound."""
 
     def __init__(self, nics: int) -> None:
         self._most_names, self._steps_left = most_names(nics), MOST_STEPS
@@ -59,7 +59,8 @@ class Matcher:
         return names
 
     def globbed(self, glob: str, names: Collection[str]) -> list[str]:
-        """Only the names that have the glob's longest plain piece are matched, so a narrow one costs little."""
+        """The names that match a glob. Only those with its longest plain piece are tried, so a narrow one costs
+        little."""
         self.spend(COMPILE_STEPS * len(glob) + LOOK_STEPS * len(names))
         piece = max(re.split(r"[*?]", glob.partition("[")[0]), key=len)
         likely = [name for name in names if piece in name]
@@ -67,8 +68,8 @@ class Matcher:
         return fnmatch.filter(likely, glob)
 
     def matching(self, pattern: str, known: Collection[str], is_whole: bool = True) -> list[str]:
-        """By a name, a glob, or a range such as `leaf-[0-3]-1`. If `known` `is_whole`, a range of which any is missing
-        matches none at all."""
+        """The known names that match a name, a glob, or a range such as `leaf-[0-3]-1`. If `known` `is_whole`, a range
+        of which any is missing matches none at all."""
         if pattern in known:
             return [pattern]
         found: dict[str, None] = {}

@@ -43,7 +43,7 @@ def ends_of(claim: AlertEvent, wiring: Wiring) -> list[list[Port]]:
 
 
 class Prometheus:
-    """Thread-safe."""
+    """A client of the operator's Prometheus. Thread-safe."""
 
     def __init__(self, settings: PortCounters) -> None:
         """Raises BadInput if its token or its certificate cannot be read."""
@@ -99,7 +99,8 @@ class Prometheus:
         return {}, {}
 
     def _scraped_at(self, ports: Collection[Port], wiring: Wiring) -> dict[Port, float]:
-        """By the samples' ages on Prometheus's own clock. Only a plain selector has its samples' own times."""
+        """When each port was last scraped, by the samples' ages on Prometheus's own clock. Only a plain selector has
+        its samples' own times."""
         asked_at, found = time.monotonic(), dict[Port, float]()
         for selector in SELECTOR.findall(self._settings.queries.link_up):
             for machine, interface, age_s in self._ask(f"time() - timestamp({selector})", ports):
@@ -108,7 +109,7 @@ class Prometheus:
         return found
 
     def _states(self, ports: Collection[Port], wiring: Wiring, only: Collection[str] = ()) -> dict[Port, PortState]:
-        """By all queries, or `only` those. Raises SameName."""
+        """The ports' states by all queries, or `only` those. Raises SameName."""
         found, machines = defaultdict[str, dict[Port, float]](dict), dict[str, str]()
         for name, query in (each for each in self._settings.queries if not only or each[0] in only):
             for machine, interface, value in self._ask(query, ports):
@@ -119,7 +120,8 @@ class Prometheus:
                 found[name][port] = value
 
         def link_of(port: Port) -> str | None:
-            """A state that is a label may have its old series and its new one for a while."""
+            """The port's state, or None if that is unclear. A state that is a label may have its old series and its new
+            one for a while."""
             is_up, is_down = port in found["link_up"], port in found["link_down"]
             return None if is_up == is_down else "up" if is_up else "shut" if port in found["shut"] else "down"
 
@@ -159,7 +161,7 @@ def _name(state: PortState) -> str:
 
 
 def _power_of(switch: str, claim: AlertEvent, facing: list[PortState]) -> str | None:
-    """By its neighbours' ports, since a switch that has stopped tells nothing itself."""
+    """Says whether a switch is off, by its neighbours' ports, since one that has stopped tells nothing itself."""
     links = [state.link for state in facing]
     if set(links) == {"shut"}:
         return f"every link to {switch} has been shut at its far end"

@@ -29,7 +29,7 @@ ADDED_AT_ONCE = 24  # chosen: after each call of numpy a thread waits for the in
 
 
 class Recorder:
-    """Thread-safe. Times are this node's wall clock."""
+    """Records the timeline. Thread-safe. Times are this node's wall clock."""
 
     def __init__(self, store: TimelineStore) -> None:
         self._store, self._lock = store, threading.Lock()
@@ -96,14 +96,16 @@ class Recorder:
                 del self._unsaved[old]
 
     def _go_on_from(self, before: Before, since: float) -> None:
-        """Another node may have seen an alert mitigated meanwhile. One that last was is not said to have lost since."""
+        """Continues from what was last filed. Another node may have seen an alert mitigated meanwhile. One that last
+        was is not said to have lost since."""
         for (switch, tag), began in before.began.items():
             own_tag, own_at = self._mitigated.get(switch, (tag, began))
             at = max(began, own_at) if own_tag == tag else began
             self._mitigated[switch] = tag, since if switch in before.mitigated or at > before.filed.at else at
 
     def _since_mitigated(self, found: Happening) -> Happening:
-        """An alert's span goes back no further than to when it was last mitigated. What came before is filed."""
+        """The happening, less the time before its alert was last mitigated. An alert's span goes back no further than
+        to when it was last mitigated. What came before is filed."""
         if found.kind == happenings.MITIGATED:
             self._mitigated[found.switch] = found.tag.partition("/")[0], found.spans[-1][1]
         elif found.source == "alert" and (last := self._mitigated.get(found.switch)) and last[0] == found.tag:
@@ -111,7 +113,8 @@ class Recorder:
         return found
 
     def _last_filed(self, loss: Generation | None, now: float) -> Before:
-        """For a node that has just started, or was blind. Raises LedgerUnavailable."""
+        """What was last filed in the timeline, for a node that has just started or was blind. Raises
+        LedgerUnavailable."""
         for back_s in LOOK_BACK_S:
             if stretches := [*self._store.stretches(now - back_s, now, now, WIDTHS[0])]:
                 last = max(stretches, key=lambda stretch: stretch.filed)
@@ -144,7 +147,7 @@ class Recorder:
     def stretches(
         self, wiring: Wiring, since: float, until: float, now: float, widest: int = WIDTHS[0]
     ) -> Iterator[Stretch]:
-        """With their switches numbered as in that wiring. Raises LedgerUnavailable."""
+        """The stretches of a span, with their switches numbered as in that wiring. Raises LedgerUnavailable."""
         with self._lock:  # first, or one that is saved meanwhile would be in neither
             own = [(minute.copy(), its) for minute, its in self._unsaved.values()]
         own = [(minute, its) for minute, its in own if minute.start < until and since < minute.start + MINUTE]
@@ -159,8 +162,9 @@ class Recorder:
 
 
 def _coverage_by_switch(parts: Parts, slots: np.uint64) -> np.ndarray:
-    """The timeline has no row for a link or a port. So one that is unknown is a gap at its switch, unless it is kept
-    in another way: as the gap of the link's other end, or as the port's notice or rule."""
+    """Each switch's coverage, as the timeline keeps it. The timeline has no row for a link or a port. So one that is
+    unknown is a gap at its switch, unless it is kept in another way: as the gap of the link's other end, or as the
+    port's notice or rule."""
     picture, wiring, fabric = parts.picture, parts.wiring, parts.wiring.fabric
     switches, is_unknown = happenings.coverage_of(picture, slots), ~(parts.carrying() | parts.is_out)
     is_whole = switches["gaps"] == 0

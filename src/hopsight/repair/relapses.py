@@ -44,7 +44,7 @@ class Relapses:
         self._spells: dict[str, LossySpell] = {}  # by switch
 
     def watch(self) -> None:
-        """Raises LedgerUnavailable."""
+        """Looks for faults that are back after a passed verification. Raises LedgerUnavailable."""
         picture, alerts = self._tracker.picture(), self._tracker.alerts
         lossy = (name for name in picture.rechecks.keys() & alerts.open if picture.clean_s.get(name, 0) < CLEAN_S)
         self._spells = {name: self._spells.get(name) or LossySpell(picture.rechecks[name]) for name in lossy}
@@ -59,7 +59,7 @@ class Relapses:
                 spell.due_at_look, spell.lately = spell.lossy_looks + LOSSY_LOOKS_APART, Tally()
 
     def _handle(self, alert: Alert, reports: list[VerifyReport], generation: int, lately: Tally) -> bool:
-        """False if the ledger has refused the page for now, as it does while the switch is in maintenance."""
+        """Withdraws the passes and pages again. False if the ledger refuses the page for now, as in maintenance."""
         switch = alert.fired.switch
         passes = [report for report in reports if report.open_alerts.get(switch, 0) >= alert.fired.seq]
         for report in passes:

@@ -17,7 +17,8 @@ CLEAN_UPLINKS = *HEALTHY_ON_LINKS, Reason.members_untested
 def relied_on(
     parts: Parts, tiers: Tiers, is_sound: np.ndarray, absent: dict[Place, str], loses_uplinks: np.ndarray, since: float
 ) -> np.ndarray:
-    """For each part, of those that nothing speaks against. `loses_uplinks` is for each switch, by this drain.
+    """Whether each part may be relied on, among those that nothing speaks against. `loses_uplinks` is for each switch,
+    by this drain.
 
     A switch above the racks must be healthy but for what its alert names. A ToR itself matters only as a server's other
     way, so its ports must be measured. Loss on the links of a ToR with no mirror would get no alert, so they count only
@@ -41,7 +42,7 @@ def relied_on(
 
 
 def _best_uplinks(parts: Parts, tiers: Tiers, is_there: np.ndarray, is_in_doubt: np.ndarray) -> np.ndarray:
-    """Any one uplink of a ToR that is not healthy may be lossy. So each is judged without the one with most paths."""
+    """The uplink with the most paths of each ToR that is not healthy. Any one may be lossy, so it is left out."""
     wiring = parts.wiring
     if not len(links := np.flatnonzero(is_there[parts.links] & is_in_doubt[wiring.lower])):
         return links
@@ -52,20 +53,20 @@ def _best_uplinks(parts: Parts, tiers: Tiers, is_there: np.ndarray, is_in_doubt:
 
 
 def _serve_their_hosts(parts: Parts) -> np.ndarray:
-    """For each ToR: it is healthy, but for the ports that its notices name."""
+    """For each ToR, whether it is healthy but for the ports that its notices name."""
     reasons, losing = parts.picture.own_reasons, [it for it in parts.picture.notices if it.kind == "last_hop_loss"]
     at_ports, as_a_whole = (_among(parts, [it.switch for it in losing if bool(it.ports) == has]) for has in (1, 0))
     return np.asarray((np.isin(reasons, CLEAN_UPLINKS) | ((reasons == Reason.last_hop_loss) & at_ports)) & ~as_a_whole)
 
 
 def _are_alerted_for_an_uplink(parts: Parts) -> np.ndarray:
-    """For each ToR: its alert names one of its uplinks, which shows that they have been compared."""
+    """For each ToR: whether its alert names one of its uplinks, which shows that they have been compared."""
     number, claims = parts.wiring.fabric.number, (parts.alerts.last[switch].claim for switch in parts.alerts.open)
     return _among(parts, [claim.switch for claim in claims if any(part.peer in number for part in claim.all_parts)])
 
 
 def _lose_somewhere(parts: Parts, absent: dict[Place, str]) -> np.ndarray:
-    """For each switch: it is known to lose probes, and nothing says on which of its links."""
+    """For each switch, whether it is known to lose probes while nothing says on which of its links."""
     picture = parts.picture
     told = [notice.switch for notice in picture.notices if notice.kind in UNPLACED_LOSS]
     told += [place.switch for place, why in absent.items() if why == "faulty" and not place.peer]
@@ -74,7 +75,7 @@ def _lose_somewhere(parts: Parts, absent: dict[Place, str]) -> np.ndarray:
 
 
 def _lose_unalerted(parts: Parts, absent: dict[Place, str]) -> np.ndarray:
-    """For each switch: it loses probes, and something keeps back the alert that would say on which links."""
+    """For each switch, whether it loses probes while something keeps back the alert that would say on which links."""
     picture = parts.picture
     worked_on = [place.switch for place, why in absent.items() if why == "maintenance" and not place.peer]
     held = [each.switch for each in picture.suspects if each.waiting_for in HELD_BACK]

@@ -21,7 +21,7 @@ class Remains:
         self._is_reached = has_switch & (self.paths > 0)
 
     def paths_over(self, cables: np.ndarray) -> np.ndarray:
-        """As `paths`, if each link has only so many cables."""
+        """What `paths` would be if each link had only so many cables."""
         tiers, cables = self._tiers, cables * self._has_link
         paths = (self._has_switch & tiers.is_top).astype(float)
         for links in tiers.layers:
@@ -30,18 +30,18 @@ class Remains:
 
     @cached_property
     def links(self) -> np.ndarray:
-        """How many each switch has to other switches, above or below it."""
+        """How many links each switch has to other switches, above or below it."""
         ends = np.array([self._tiers.lower, self._tiers.upper])
         return np.bincount(ends[:, self._has_link & self._has_switch[ends[0]]].ravel(), minlength=len(self.paths))
 
     @cached_property
     def uplinks(self) -> np.ndarray:
-        """How many each switch has that lead to the top."""
+        """How many uplinks each switch has that lead to the top."""
         return np.bincount(self._tiers.lower, self._leads_up, len(self.paths))
 
     @cached_property
     def ports(self) -> np.ndarray:
-        """How many each host has that lead to the top."""
+        """How many ports each host has that lead to the top."""
         return np.bincount(self._wiring.host_of_nic, self.nics)
 
     @cached_property

@@ -33,7 +33,7 @@ class SideDrain:
         self._is_seen &= self._is_sound
 
     def _crossings(self) -> Iterator[tuple[str, int, int, int]]:
-        """For each two buildings between which the drain takes a link: their names, and the cables that are listed,
+        """Yields each two buildings between which the drain takes a link: their names, and the cables that are listed,
         that stay sound, and that are seen to be. No probe shows a bundle's members, so it is seen as one cable."""
         side, (ends, cables), names = self._unprobed.side_links, self._wiring.sideways, self._unprobed.names
         pairs = np.sort(self._unprobed.buildings[ends], axis=0) if len(cables) else ends
@@ -64,5 +64,5 @@ class SideDrain:
         return None
 
     def kept(self) -> str:
-        """For a drain that is safe."""
+        """Says how many links between buildings a safe drain leaves."""
         return "; ".join(f"{who} keep {seen} of the {of} links between them" for who, of, _, seen in self._crossings())

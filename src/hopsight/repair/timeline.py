@@ -29,7 +29,7 @@ def _step(since: float, until: float) -> int:
 def timeline(
     wiring: Wiring, stretches: Iterable[Stretch], which: np.ndarray, text: str, since: float, until: float
 ) -> TimelineReport:
-    """Of the switches that `which` marks; and of the events that have that text, in any case."""
+    """The timeline of the switches that `which` marks, and of the events that have that text, in any case."""
     names = None if which.all() else hashes_of(wiring.fabric.names[switch] for switch in np.flatnonzero(which).tolist())
     step, recorded, candidates = _step(since, until), list[Sequence[float]](), []
     edges = [since, *range(int(since // step + 1) * step, math.ceil(until), step), until]
@@ -68,7 +68,7 @@ def _matching(packed: Packed, names: np.ndarray | None, text: str, since: float,
 
 
 def _latest(candidates: list[tuple[Packed, np.ndarray]], until: float) -> tuple[list[Event], int]:
-    """Those that began last, but notices only after all others; and how many more there are."""
+    """The events that began last, with notices only after all others; and how many more there are."""
     table = np.concatenate([np.zeros(0, ROW), *(packed.table[rows] for packed, rows in candidates)])
     keys, first, inverse = np.unique(table["key"], return_index=True, return_inverse=True)
     began, found = table["began"][first], dict[tuple[str, str, str], Happening]()

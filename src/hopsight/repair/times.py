@@ -8,7 +8,7 @@ _AGO, _UNIX = re.compile(r"([0-9]{1,6}(?:\.[0-9]+)?)([smhd])"), re.compile(r"[0-
 
 
 def moment_of(text: str, now: float, zone: tzinfo | None = UTC) -> float:
-    """In Unix seconds. `zone` is for a date that names none; None is this machine's. Raises ValueError."""
+    """A time as Unix seconds. `zone` is for a date that names none; None is this machine's. Raises ValueError."""
     if ago := _AGO.fullmatch(text):
         return now - float(ago[1]) * _UNITS[ago[2]]
     if _UNIX.fullmatch(text):

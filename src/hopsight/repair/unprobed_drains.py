@@ -27,7 +27,7 @@ def without(wiring: Wiring, places: Iterable[Place]) -> tuple[np.ndarray, np.nda
 
 class UnprobedDrain:
     def __init__(self, wiring: Wiring, asked: Collection[Place], lacking: Iterable[Iterable[Place]]) -> None:
-        """It is judged beside each set of parts in `lacking`."""
+        """The drain is judged beside each set of parts in `lacking`."""
         self._wiring, self._unprobed, self._asked = wiring, wiring.unprobed, asked
         self._stays, has_link = without(wiring, asked)
         self._is_taken = ~has_link

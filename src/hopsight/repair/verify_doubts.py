@@ -46,7 +46,8 @@ def matters(happening: Happening) -> bool:
 def doubts_about(
     asked: Verification, wiring: Wiring, seen: Seen, picture: Picture, alerts: AlertState, until: float
 ) -> Doubts:
-    """A link that is shut either drops a pinned probe or sends it round, and only the mirror copies can tell."""
+    """What keeps a verification from passing. A link that is shut either drops a pinned probe or sends it round, and
+    only the mirror copies can tell."""
     names, numbers = {asked.part, *(leg.name for leg in asked.legs)}, wiring.fabric.number
     ends = {end for leg in asked.legs if leg.kind == "link" for end in (leg.switch, leg.peer)}
     void, unproved = None, []
@@ -106,7 +107,7 @@ def _left_out(part: str, fabric: Fabric) -> tuple[list[str], tuple[str, ...]]:
 
 
 def _why_untested(fault: Part, asked: Verification, wiring: Wiring) -> str | None:
-    """Unless the verification's probes are such as that fault took."""
+    """Why the verification does not test that fault; None if its probes are such as the fault took."""
     kinds = {leg.kind for leg in asked.legs}
     if fault.direction == "across" and "across" not in kinds:
         return "its open alert is for east-west traffic, which only a verification of the whole switch sends"
@@ -117,7 +118,8 @@ def _why_untested(fault: Part, asked: Verification, wiring: Wiring) -> str | Non
 
 
 def _sizes(asked: Verification, wiring: Wiring) -> tuple[tuple[str, int], ...]:
-    """A loopback sheds a header at each switch, and a host's reply is a reset."""
+    """The largest packet that a verification sends each way. A loopback sheds a header at each switch, and a host's
+    reply is a reset."""
     fabric, sizes = wiring.fabric, []
     header = max(LAYOUTS[family].header_bytes for family in families_of(fabric))
     if legs := [leg for leg in asked.legs if leg.kind == "link" and leg.switch in fabric.number]:

@@ -106,18 +106,19 @@ def _links_and_nics(places: list[Place], wiring: Wiring) -> tuple[list[int], lis
 
 
 def _side_links(places: list[Place], wiring: Wiring) -> dict[Place, int]:
-    """Those that the part is or has, each with its cables."""
+    """The side links that the part is or has, each with its cables."""
     links = zip(wiring.side_places, wiring.sideways[1].tolist(), strict=True)
     return {link: cables for link, cables in links if places[0] in (link, *map(Place, map(str, link)))}
 
 
 def _legs(wiring: Wiring, places: list[Place], links: list[int], nics: list[int], excused: float) -> list[Leg]:
-    """A link's control turns back at its upper end. A host's are other hosts of its rack."""
+    """The streams of a verification, and their controls. A link's control turns back at its upper end. A host's are
+    other hosts of its rack."""
     fabric, legs, is_switch = wiring.fabric, dict[Leg, int](), not places[0].peer
     idle_ways = {family: without_traffic(fabric, family) for family in families_of(fabric)}
 
     def add(kind: str, switch: str, key: int | None = None, **fields: object) -> int:
-        """`key` is a NIC's address."""
+        """Adds a leg. `key` is a NIC's address."""
         ways = np.s_[fabric.number[switch], ACROSS if kind == "across" else ...]
         lacks = {
             family: idle[ways].all() if key is None else ~has_family(fabric, np.array([key]), family)[0]

@@ -33,7 +33,8 @@ class VerifyResults:
         self._looked_at = -math.inf
 
     def conclude(self) -> None:
-        """The first result stands, so a node that missed the start leaves time for one that saw it."""
+        """Judges the verifications that have ended. The first result stands, so a node that missed the start leaves
+        time for one that saw it."""
         asked_at, running, now = time.monotonic(), verifications.under_way(self._etcd)[0], time.monotonic()
         new, self._looked_at = Start(now, now - self._looked_at < WITNESS_S), asked_at
         self._starts = {each.id: self._starts.get(each.id, new) for each in running}
@@ -49,7 +50,7 @@ class VerifyResults:
                 self._judge(each, began_at)
 
     def _judge(self, due: Verification, began_at: float) -> None:
-        """`began_at` is by this node's clock, as its timeline is."""
+        """Judges one verification, and stores its result. `began_at` is by this node's clock, as its timeline is."""
         keeper, tables, picture = self._keeper, verifications.read(self._etcd, due.id)[1], self._tracker.picture()
         wiring, ends = keeper.wiring(picture.fabric), {end for leg in due.legs for end in (leg.switch, leg.peer)}
         until = min(keeper.note(), began_at + due.seconds + LAST_COUNTS_S + WITNESS_S)

@@ -29,7 +29,7 @@ def judge(
     classes: Sequence[str],
     doubts: Doubts | None = None,
 ) -> VerifyReport:
-    """It is still running until the `doubts` are given."""
+    """A verification's report. It reads as still running until the `doubts` are given."""
     shape = len(asked.legs), len(classes), len(COUNTS)
     counts = sum((table for table in tables if table.shape == shape), np.zeros(shape, int))
     legs = [
@@ -60,7 +60,7 @@ def judge(
 
 
 def _leg(leg: Leg, traffic: str, own: np.ndarray, beside: np.ndarray, under: float) -> LegReport:
-    """It passes by all that got no answer, and fails only by what was surely lost."""
+    """Judges one leg. It passes by all that got no answer, and fails only by what was surely lost."""
     loss = Loss.measured(own[LOST] + own[UNANSWERED], own[SENT]) if own[SENT] else None
     answerable = beside[SENT] - beside[UNANSWERED]
     control, verdict = Loss.measured(beside[LOST], answerable) if answerable else None, "unknown"
@@ -75,8 +75,9 @@ def _leg(leg: Leg, traffic: str, own: np.ndarray, beside: np.ndarray, under: flo
 
 
 def _spare_busy_servers(asked: Verification, legs: list[LegReport], doubts: Doubts) -> None:
-    """A server that is busy, or limits its resets, drops probes as its link would. So without an alert, such loss fails
-    no ToR; and if it is as heavy as a limit makes it, no port either."""
+    """Turns failures that a busy server could explain into `unknown`. A server that is busy, or limits its resets,
+    drops probes as its link would. So without an alert, such loss fails no ToR; and if it is as heavy as a limit makes
+    it, no port either."""
     tor_of = {leg.name: leg.switch for leg in asked.legs if leg.kind == "nic"}
     for leg in legs:
         if leg.verdict == "failed" and leg.loss and (tor := tor_of.get(leg.name)):

@@ -56,7 +56,7 @@ class Wiring(Cabling):
 
     @cached_property
     def _numbered_hosts(self) -> tuple[dict[str, int], np.ndarray]:
-        """Only once it is needed: it takes long, and most topologies are replaced before anybody asks."""
+        """Numbers the hosts only once needed: it takes long, and most topologies are replaced before anybody asks."""
         return number_hosts(self.fabric)
 
     @cached_property
@@ -87,7 +87,7 @@ class Wiring(Cabling):
 
     @cached_property
     def link_rows(self) -> LinkRows:
-        """For its links, and then the side links."""
+        """The rows for the links, and then for the side links."""
         earlier, later = np.hstack([[self.upper, self.lower], self.sideways[0]])
         return LinkRows(later, self.fabric.address[earlier], len(self.fabric))
 
@@ -128,7 +128,7 @@ class Wiring(Cabling):
         return np.packbits(ways_among(self, np.frombuffer(switches, np.int32)).has_link)
 
     def has(self, place: Place) -> bool:
-        """That switch; or its link to any switch, host or prober of that name."""
+        """Whether the topology has that switch, or its link to any switch, host or prober of that name."""
         if not place.peer:
             return place.switch in self.fabric.number
         uppers = zip(self.fabric.upper_switches, self.fabric.upper_hosts, strict=True)
@@ -152,7 +152,7 @@ class Wiring(Cabling):
         return next(own, Place(switch, peer))
 
     def ports_in(self, place: Place) -> list[Place]:
-        """One for each NIC, if it is a host's link; or else itself."""
+        """A place for each NIC, if this is a host's link; or else the place itself."""
         return [*map(self.place_of_nic, self.nics_at(place) if place.peer else ())] or [place]
 
     def place_of_nic(self, nic: int) -> Place:
@@ -171,7 +171,7 @@ class Wiring(Cabling):
         return range(*self.fabric.rack_start[rack : rack + 2].tolist()) if rack >= 0 else range(0)
 
     def nics_at(self, place: Place) -> list[int]:
-        """Those of the host at a link's lower end, if that is a host."""
+        """The NICs of the host at a link's lower end, if that is a host."""
         nics = self.nics_under(self.fabric.number.get(place.switch, -1))
         host = by_its_host(place).peer
         own = [nic for nic in nics if self.fabric.nic_host[nic] in (host, place.peer)]
@@ -253,7 +253,7 @@ class Wiring(Cabling):
         return list(places)
 
     def named_and_probed(self, term: str) -> list[Place]:
-        """As `named`. Raises NotFound if none of those is probed."""
+        """The probed places among those that `named` gives. Raises NotFound if there are none."""
         if not (places := [place for place in self.named([term]) if not self.is_unprobed(place)]):
             raise NotFound(f"{term} is in the topology, but no probe is aimed at it: see `hopsight check`")
         return places

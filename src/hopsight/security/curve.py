@@ -16,7 +16,7 @@ def key_pair(secret: bytes, use: str) -> tuple[bytes, bytes]:
 
 
 class Curve:
-    """By itself CURVE admits any caller who knows the inbox's public key. This admits only holders of the secret."""
+    """Admits only holders of the secret. By itself CURVE admits any caller who knows the inbox's public key."""
 
     def __init__(self, context: zmq.Context, secret: bytes) -> None:
         self._secret, self._sender_keys = secret, key_pair(secret, "sender")

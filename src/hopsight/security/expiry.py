@@ -13,7 +13,8 @@ RENEW = "renew it with `hopsight keys make`, copy the new files to every machine
 
 
 def expiry_times(security: Security) -> dict[str, float]:
-    """In Unix time, for each file as it is now. A process keeps the certificates that it started with."""
+    """When each certificate file, as it is now, expires, in Unix time. A process keeps the certificates that it started
+    with."""
     own = {files.certificate for files in (security.https, security.tls) if files}
     ends = {path: _ends(path)[:1] for path in own}
     if security.tls:
@@ -22,7 +23,7 @@ def expiry_times(security: Security) -> dict[str, float]:
 
 
 def in_words(times: Mapping[str, float], now: float, within_s: float = 0) -> str | None:
-    """Of the first of those that has expired, or will within that time."""
+    """A sentence about the first certificate to expire, if it has or will within that time."""
     if not times or (ends_at := times[path := min(times, key=times.__getitem__)]) > now + within_s:
         return None
     when = f"{datetime.fromtimestamp(ends_at, UTC):%Y-%m-%d %H:%M} UTC"

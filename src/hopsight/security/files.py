@@ -12,7 +12,8 @@ PRIVATE, PUBLIC = 0o600, 0o644
 
 @contextmanager
 def changing(path: Path) -> Iterator[None]:
-    """One at a time, or the later of two changes would undo the other. The lock is on the folder, which stays."""
+    """Lets one change be made at a time, or the later of two changes would undo the other. The lock is on the folder,
+    which stays."""
     path.parent.mkdir(parents=True, exist_ok=True)
     folder = os.open(path.parent, os.O_RDONLY)
     try:
@@ -23,7 +24,7 @@ def changing(path: Path) -> Iterator[None]:
 
 
 def write_whole(path: Path, content: bytes, mode: int) -> None:
-    """No reader sees a part of it, and at no moment is it open to more people than `mode` says."""
+    """Writes a file so that no reader sees a part of it, and it is never open to more people than `mode` says."""
     path.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:
         draft.write(content)

@@ -24,7 +24,8 @@ PEM = serialization.Encoding.PEM
 
 
 def make_keys(config: Config, folder: Path) -> list[Path]:
-    """Returns each machine's folder. A secret and an authority that are already there stay, so this also renews."""
+    """Makes the keys, and returns each machine's folder. A secret and an authority that are already there stay, so this
+    also renews."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     missing = [name for name in (SECRET, AUTHORITY, AUTHORITY_KEY) if not (folder / name).exists()]
     if missing and any(folder.glob(f"*/{KEY}")):

@@ -8,12 +8,12 @@ from hopsight.base.inputs import BadInput
 
 
 def trusting(authority: Path | None) -> ssl.SSLContext:
-    """For a client that checks the server's certificate and name. Without an authority, by the system's."""
+    """A client's context, which checks the server's certificate and name by that authority, or else by the system's."""
     return _context(ssl.Purpose.SERVER_AUTH, authority)
 
 
 def serving(files: Https) -> ssl.SSLContext:
-    """For a server that asks for no certificate."""
+    """A context for a server that asks for no certificate."""
     return _showing(files, _context(ssl.Purpose.CLIENT_AUTH, None))
 
 

@@ -45,7 +45,8 @@ class TokensFile(Strict):
 
 
 def _hash(token: str) -> str:
-    """A token is 256 random bits, so it needs no salt or slow hash, and the time a look-up takes betrays nothing."""
+    """A token's hash. A token is 256 random bits, so it needs no salt or slow hash, and the time a look-up takes
+    betrays nothing."""
     return hashlib.sha256(token.encode()).hexdigest()
 
 
@@ -114,7 +115,8 @@ def bearer(token_file: Path | None) -> dict[str, str]:
 
 
 def token_of(config: Config) -> str:
-    """Empty on a machine that lacks the secret. Its api node then serves no other node, and asks none."""
+    """The cluster's own token; empty on a machine that lacks the secret. Its api node then serves no other node, and
+    asks none."""
     with suppress(BadInput):
         return cluster_token(config.secret())
     return ""

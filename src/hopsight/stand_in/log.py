@@ -70,7 +70,7 @@ class StandInLog:
         return self._file
 
     def clear(self) -> None:
-        """If the file stays, its entries are offered to the ledger again, which takes none twice."""
+        """Empties the log. If the file stays, its entries are offered to the ledger again, which takes none twice."""
         self.last_batches, self.events = {}, []
         with suppress(OSError):
             self._path.unlink(missing_ok=True)

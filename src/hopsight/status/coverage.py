@@ -54,8 +54,8 @@ class Reading:
     parts: dict[int, tuple[Coverage, float]] = field(default_factory=dict)  # by cell, each with its `made_after`
 
     def followed_by(self, found: Publication, asked_at: float, fabric: Fabric | None = None) -> "Reading":
-        """The newest view says how the fabric is divided. If none is of that `fabric` and fresh, the newest is kept as
-        it is, since it tells which topology the localizers have."""
+        """The reading after one more read of the ledger. The newest view says how the fabric is divided. If none is of
+        that `fabric` and fresh, the newest is kept as it is, since it tells which topology the localizers have."""
         after = replace(self, reads=(*self.reads, (asked_at, found.revision))[-READS_KEPT:], cells=None, parts={})
         views = ({0: found.view} if found.view else {}) | dict(found.others)
         dated = {cell: (view, self._made_after(view, asked_at)) for cell, view in views.items()}
@@ -74,7 +74,7 @@ class Reading:
         return replace(after, cells=cells, division=division, parts=parts)._joined(cells, asked_at)
 
     def at(self, now: float) -> "Reading":
-        """Without the cells whose views have grown stale since the read."""
+        """The reading without the cells whose views have grown stale since the read."""
         if self.cells and self.coverage and self.parts and now - self.made_after > STALE_AFTER_S:
             return self._joined(self.cells, now)
         return self
@@ -85,8 +85,9 @@ class Reading:
         return replace(self, parts=fresh)._showing(view, min((at for _, at in fresh.values()), default=-math.inf))
 
     def _made_after(self, view: Coverage, asked_at: float) -> float:
-        """A view may land long after it was made, so it is dated by the revision that its writer had seen.
-        That is known only to be younger than the last read before it, which after a pause may be long ago."""
+        """The earliest time at which the view can have been made. A view may land long after it was made, so it is
+        dated by the revision that its writer had seen. That is known only to be younger than the last read before it,
+        which after a pause may be long ago."""
         earlier = (at for at, revision in self.reads if revision < view.after_revision)
         return min(max(earlier, default=-math.inf) + view.after_s, asked_at)
 
@@ -96,7 +97,8 @@ class Reading:
         return replace(self, coverage=view, made_after=made_after, counters=counters)
 
     def _newest(self, node: str, told: dict[str, float]) -> dict[str, float]:
-        """A localizer that takes over learns the counters from the last view, which lacks any node that seemed dead."""
+        """The newer of a node's known counters and those just told. A localizer that takes over learns the counters
+        from the last view, which lacks any node that seemed dead."""
         known = self.counters.get(node, {})
         is_same_run = known.get("started_at") == told.get("started_at")
         return known if is_same_run and told.get("wakeups", 0) < known.get("wakeups", 0) else told
@@ -124,7 +126,7 @@ def _unwatched(reading: Reading, cells: Cells, probers: Collection[str]) -> dict
 
 
 def _blind_fabrics(fabric: Fabric, view: Coverage, restricted: Restricted | None) -> list[str]:
-    """Of several domains, each that is not watched though no operator asked for that, and why."""
+    """A sentence for each of several domains that is not watched though no operator asked for that."""
     found, domains = [], domains_of(fabric)
     for domain in domains if len(domains) > 1 else ():
         is_due = domain.has_switch & ~(restricted.is_unprobed if restricted else np.False_)
@@ -225,7 +227,8 @@ class Picture:
 
     @cached_property
     def is_unprobed(self) -> np.ndarray:
-        """For each switch, now or until just now. Its notices may then be out of date, and new ones not back yet."""
+        """For each switch, whether it is not probed, now or until just now. Its notices may then be out of date, and
+        new ones not back yet."""
         by_request = self.restricted.is_unprobed if self.restricted else False
         return np.asarray(np.isin(self.own_reasons, UNPROBED) | by_request | self.blind)
 
@@ -309,7 +312,8 @@ class Picture:
 
     @cached_property
     def first_notices(self) -> list[Notice]:
-        """Of each kind. A large fleet has thousands, and every open page asks a few times a second."""
+        """The first few notices of each kind. A large fleet has thousands, and every open page asks a few times a
+        second."""
         counts = defaultdict[str, Iterator[int]](itertools.count)
         return [notice for notice in self.notices if next(counts[notice.kind]) < NOTICES_OF_A_KIND]
 
@@ -375,7 +379,8 @@ class Pictures:
         maintenance: Iterable[str] = (),
         restricted: Restricted | None = None,
     ) -> Picture:
-        """As `Picture`. The first three are never changed in place, so it is enough that they are the same objects."""
+        """A cached `Picture`. The first three are never changed in place, so it is enough that they are the same
+        objects."""
         same = fabric, reading, alerting
         last = self._last
         equal = tuple(probers), advice, tuple(maintenance), restricted

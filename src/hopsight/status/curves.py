@@ -82,7 +82,7 @@ def _decode(stored: bytes) -> Curve:
 
 
 class Curves:
-    """For the last alert of each switch. Times are this node's wall clock, and only label the chart."""
+    """The curve of each switch's last alert. Times are this node's wall clock, and only label the chart."""
 
     def __init__(self) -> None:
         self._curves: dict[str, Curve] = {}
@@ -100,7 +100,8 @@ class Curves:
         return self._curves[switch]
 
     def save(self, etcd: Etcd, generation: int) -> None:
-        """Those that have grown by a point, unless another node has saved as much. Raises LedgerUnavailable."""
+        """Saves the curves that have grown by a point, unless another node has saved as much. Raises
+        LedgerUnavailable."""
         with self._lock:
             behind_s = {switch: own.end - (own.saved_to or 0) - own.width_s for switch, own in self._curves.items()}
         if due := sorted((switch for switch in behind_s if behind_s[switch] >= 0), key=behind_s.__getitem__):
@@ -114,7 +115,7 @@ class Curves:
             self._exchange(etcd, [switch], None)
 
     def _exchange(self, etcd: Etcd, switches: list[str], generation: int | None) -> None:
-        """Without a generation it only reads."""
+        """Merges those switches' curves with the saved ones, and saves them unless `generation` is None."""
         names, unchanged, puts = [keys.named(keys.CURVE, switch) for switch in switches], [], []
         for switch, key, stored in zip(switches, names, etcd.read(*map(get, names)), strict=True):
             saved = _decode(stored[0].value) if stored else Curve(0)

@@ -18,7 +18,7 @@ CACHED = 2
 
 
 class Fabrics:
-    """Thread-safe. Any method may raise LedgerUnavailable."""
+    """Finds topologies by fingerprint. Thread-safe. Any method may raise LedgerUnavailable."""
 
     def __init__(self, config: Config, etcd: Etcd, watch: TopologyWatch) -> None:
         self._file, self._etcd, self._watch, self._index = config.topology, etcd, watch, ArchiveIndex(config, etcd)
@@ -35,7 +35,7 @@ class Fabrics:
         self._watch.await_check()
 
     def in_use(self, fingerprint: int) -> Fabric | None:
-        """It never waits for the archive."""
+        """A topology that is in use, found without ever waiting for the archive."""
         if fingerprint == self._watch.fabric.fingerprint:
             return self._watch.fabric
         found = topologies.from_ledger(self._etcd, fingerprint)
@@ -45,7 +45,7 @@ class Fabrics:
         return found
 
     def past(self, fingerprint: int) -> Fabric | None:
-        """None if it was never stored."""
+        """A past topology; None if it was never stored."""
         if fingerprint == self._watch.fabric.fingerprint:
             return self._watch.fabric
         try:

@@ -53,7 +53,8 @@ def joined(views: Mapping[int, Coverage], cells: Cells, topology: int) -> Covera
 
 
 def _newest_counters(views: Iterable[Coverage]) -> dict[str, Counters]:
-    """A view names each node that its writer reaches, but has the counters of only some."""
+    """Each node's newest counters in any of the views. A view names each node that its writer reaches, but has the
+    counters of only some."""
     nodes: dict[str, Counters] = {}
     for node, told in chain.from_iterable(view.nodes.items() for view in views):
         if node not in nodes or (told and _age_order(told) > _age_order(nodes[node])):

@@ -19,7 +19,7 @@ class Lapses:
         self._blind_s = 0.0
 
     def note_sight(self, now: float, until: float) -> None:
-        """The node sees now, and will until then even if it learns nothing more."""
+        """Notes that the node sees now, and will until then even if it learns nothing more."""
         if -math.inf < self._sees_until < now:
             self._note_lapse(self._sees_until, now)
         self._sees_until = until
@@ -32,7 +32,7 @@ class Lapses:
         return self._unsteady_from if self._is_unsteady(now) else min(self._sees_until, now)
 
     def in_words(self, now: float) -> str | None:
-        """None unless its sight is unsteady."""
+        """A sentence for the operator if the node's sight is unsteady; otherwise None."""
         if not self._is_unsteady(now):
             return None
         return f"its sight comes and goes: it was lately blind for {self._blind_s:.0f} s of {WINDOW_S:.0f}"

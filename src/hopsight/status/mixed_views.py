@@ -15,13 +15,13 @@ CACHED = 4  # chosen: fresh views are of two versions, or at most three
 
 class MixedViews:
     def __init__(self, read: Callable[[int], Fabric | None], read_applied: Callable[[], Applied | None]) -> None:
-        """Both may raise LedgerUnavailable."""
+        """`read` and `read_applied` may raise LedgerUnavailable."""
         self._read, self._read_applied = read, read_applied
         self._shown: Fabric | None = None
         self._fabric, self._cells = functools.lru_cache(CACHED)(self._find), functools.lru_cache(CACHED)(self._divide)
 
     def in_one(self, found: Publication, shown: Fabric) -> tuple[Publication, Fabric]:
-        """With the topology that they are now of: the newest view's, if `shown` leads to that by small steps."""
+        """The views in one topology, and that topology: the newest view's, if `shown` leads to it by small steps."""
         views = ({0: found.view} if found.view else {}) | dict(found.others)
         if all(view.topology in (0, shown.fingerprint) for view in views.values()):
             return found, shown

@@ -55,7 +55,8 @@ class Restricted:
     def after_unseen(
         cls, changes: Iterable[Change], fabric: Fabric, controls: Controls, now: float, unix_now: float
     ) -> "Restricted | None":
-        """For a node that has missed some of these. If one has just ended a control, that may have been a pause."""
+        """What to show at a node that has missed some of these changes. If one has just ended a control, that may have
+        been a pause."""
         if not any(each.action in ("resume", "lift", "only") and each.at > unix_now - RECENT_S for each in changes):
             return None
         restriction, until = Restriction.of(fabric, controls), np.full(len(fabric), now + RESUMING_S)
@@ -69,12 +70,13 @@ class Restricted:
 
     @cached_property
     def has_untried_hosts(self) -> np.ndarray:
-        """For each switch. Just after a gap a prober calls no NIC silent, so one that is off seems to lose nothing."""
+        """For each switch, whether its hosts have yet to be tried. Just after a gap a prober calls no NIC silent, so
+        one that is off seems to lose nothing."""
         return self.is_unprobed | (self.untried_until > self.now)
 
     @cached_property
     def is_unprobed(self) -> np.ndarray:
-        """Now, or until just now."""
+        """For each switch, whether it is not probed, now or until just now."""
         return self.unprobed_until > self.now
 
     def pause(self, is_view_blind: bool) -> str | None:
@@ -100,7 +102,7 @@ class Restricted:
         )
 
     def is_held_back(self, host: str) -> bool:
-        """Whether it is probed less than the others of its rack."""
+        """Whether the host is probed less than the others of its rack."""
         return any(self.fabric.nic_host[nic] == host for nic in np.flatnonzero(self.restriction.is_apart).tolist())
 
     def rule_for(self, host: str, tors: Collection[str]) -> Rule | None:

@@ -46,7 +46,7 @@ log = structlog.get_logger()
 
 
 class LostAlert(NamedTuple):
-    """It was open when the ledger went back to before it."""
+    """An alert that was open when the ledger went back to before it."""
 
     generation: int
     alert: Alert
@@ -125,7 +125,7 @@ class Tracker:
         return self._fabrics.past(fingerprint) if self._fabrics else None
 
     def confirmed_picture(self) -> tuple[Picture, AlertState]:
-        """With every alert and maintenance that was confirmed before the call, or else stale."""
+        """A picture with every alert and maintenance that was confirmed before the call, or else a stale one."""
         if (picture := self.picture()).stale:
             return picture, self.alerts
         asked_at = time.monotonic()
@@ -155,7 +155,8 @@ class Tracker:
 
     @property
     def certificate_trouble(self) -> str | None:
-        """As a sentence for the operator. Connections outlive their certificates, so nothing else may show it yet."""
+        """A sentence for the operator about an expiring certificate. Connections outlive their certificates, so nothing
+        else may show it yet."""
         return expiry.in_words(self.expiry_times, time.time(), expiry.WARNED_S) or self._refusal
 
     @property
@@ -164,7 +165,7 @@ class Tracker:
 
     @property
     def last_before_outage(self) -> LastRead | None:
-        """None while this node has the ledger, or if it has never had it."""
+        """What was last read before the ledger was lost; None while this node has it, or if it has never had it."""
         with self._changing:
             is_lost = not self._has_quorum and self._read_at > -math.inf
             return LastRead(self._read_at, self._stamp, not self._lack_of_room) if is_lost else None
@@ -186,7 +187,7 @@ class Tracker:
 
     @property
     def loss(self) -> LostWrites | None:
-        """If the ledger has lately gone on without some of its writes. A node that saw that happen needs no date."""
+        """The writes that the ledger has lately gone on without, if any. A node that saw that happen needs no date."""
         loss, is_news = self._ledger.rollbacks.loss, time.monotonic() < self._loss_seen[1] + LOSS_TOLD_S
         return loss if loss and (is_news or time.time() < loss.at + LOSS_TOLD_S) else None
 
@@ -195,13 +196,13 @@ class Tracker:
         return self._history.alert_state(self.alerts)
 
     def lost_alerts(self) -> dict[str, LostAlert]:
-        """The last of each switch that this node knows of. Raises LedgerUnavailable."""
+        """The last lost alert of each switch that this node knows of. Raises LedgerUnavailable."""
         before = self.alerts
         return self._lost | self._lost_between(before, self._history.alert_state(before))
 
     def with_past(self, alerts: AlertState, switch: str) -> AlertState:
-        """With the switch's alerts that had ended when this node started; its saved curve is loaded too. Without the
-        ledger there is only what is in memory, and the next picture is stale."""
+        """The state with the switch's alerts that had ended when this node started; its saved curve is loaded too.
+        Without the ledger there is only what is in memory, and the next picture is stale."""
         asked_at = time.monotonic()
         if self._has_quorum and self._read_at >= self._refused_at:
             try:
@@ -244,7 +245,7 @@ class Tracker:
                 self._lack_of_room, wait_s = room.refusal or room.shortage, ROOM_POLL_S
 
     def _ask_guards(self) -> None:
-        """In a thread of its own, since a guard that does not answer must not delay the first reading afterwards."""
+        """Polls the guards, in its own thread, since a silent one must not delay the first reading afterwards."""
         checked_at, disks_checked_at = time.monotonic(), -math.inf
         while not self._stopped.wait(ADVICE_POLL_S):
             with suppress(BadInput):  # our key and certificate may be half renewed
@@ -271,7 +272,7 @@ class Tracker:
                 self.curves.save(self._ledger.etcd, alerts.lineage.current.id)
 
     def _next_fabric(self, reading: Reading, now: float) -> Fabric | None:
-        """That of a fresh view; or the applied one, once the ledger has shown for a while that there is none."""
+        """The topology to change to: a fresh view's, or the applied one once there has been no view for a while."""
         if not self._fabrics:
             return None
         wanted = 0
@@ -299,7 +300,8 @@ class Tracker:
         return found or Restricted.following(self._restricted, fabric, controls, now)
 
     def _look(self) -> None:
-        """Alerts come first, so that no view is shown without the alerts that were open before it."""
+        """Reads the ledger's news. Alerts come first, so that no view is shown without the alerts that were open before
+        it."""
         due_at = self._read_at + COVERAGE_POLL_S
         if self._history.await_alerts(self.alerts.cursor, due_at - time.monotonic()):
             self._catch_up()

@@ -27,7 +27,8 @@ class Builder:
         self.whole_checks = 0
 
     def build(self, file: Path) -> Fabric:
-        """As running nodes would. Only the check of a whole file refuses one, by a BadInput with every mistake."""
+        """Builds the file as running nodes would. Only the check of a whole file refuses one, by a BadInput with every
+        mistake."""
         config, data = read_text(self._config_file) if self._config_file else "", read_topology(file)
         if (last := self._last) and last.config == config:
             with suppress(NotLocal, *UNCHECKED_DATA):

@@ -33,13 +33,13 @@ class Cabling:
 
     @cached_property
     def has_hosts(self) -> np.ndarray:
-        """For each switch, whatever its level."""
+        """For each switch, whether it has hosts, whatever its level."""
         fabric, has_hosts = self.fabric, np.zeros(len(self.fabric), bool)
         has_hosts[fabric.target_switch] = has_hosts[[fabric.number[name] for name in fabric.with_unprobed_hosts]] = True
         return has_hosts
 
     def link(self, one: str, other: str) -> int | None:
-        """Between two switches."""
+        """The number of the link between two switches, or None."""
         ends = [self.fabric.number.get(name, -1) for name in (one, other)]
         for lower, upper in (ends, ends[::-1]) if min(ends) >= 0 else ():
             at = int(np.searchsorted(self._keys, key := lower * len(self.fabric) + upper))

@@ -30,7 +30,7 @@ FIELDS = {name: TypeAdapter(KINDS[name]) for name in Switch.model_fields}
 
 
 def read_topology(path: Path) -> object:
-    """Unchecked."""
+    """The file's data, unchecked."""
     return read_data(path, as_text=True)
 
 
@@ -40,7 +40,7 @@ def check_files(
     running: bool = False,
     read: Callable[[Path], object] = read_topology,
 ) -> tuple[Path, TopologyFile]:
-    """Without `topology`, it is the configuration's. The BadInput has a line for each mistake.
+    """Checks `topology`, by default the configuration's. The BadInput has a line for each mistake.
 
     Nodes that are `running` must take up what one that starts would, or it would be left alone on the new topology.
     """
@@ -128,12 +128,14 @@ def _shared_ports(config: Config) -> Iterator[Mistake]:
 
 
 def _names_its_machine(http: Service, is_spread: bool) -> bool:
-    """No node calls an api node, so its address may be a load balancer's, 0.0.0.0, or one for a proxy beside it."""
+    """Whether an api node's address shows which machine it is on. No node calls an api node, so its address may be a
+    load balancer's, 0.0.0.0, or one for a proxy beside it."""
     return not http.advertise and http.reach == http.local and (http.is_exposed or not is_spread)
 
 
 def _ports_of(node: Prober | Analyzer | Store | Api) -> Iterator[tuple[str, str, str, str]]:
-    """A machine is known by the address at which it is reached, since many may listen on 0.0.0.0 or an anycast one."""
+    """Each port of a node, with its protocol and machine. A machine is known by the address at which it is reached,
+    since many may listen on 0.0.0.0 or an anycast one."""
     services = services_of(node)
     for field, service in services.items():
         yield field, "TCP", split_address(service.reach)[0], service.reach

@@ -28,7 +28,7 @@ Ports = dict[str, list[tuple[str, str]]]  # for each node, the node on each port
 
 
 def _with_values(text: str) -> str:
-    """containerlab puts in the environment's variables, in the shell's notation."""
+    """Puts in the environment's variables as containerlab does, in the shell's notation."""
 
     def value(found: re.Match[str]) -> str:
         plain, braced, colon, operator, other = found.groups()
@@ -50,7 +50,7 @@ class _Section(BaseModel, coerce_numbers_to_str=True):
     @model_validator(mode="before")
     @classmethod
     def _without_empty_keys(cls, given: object) -> object:
-        """As when all that was under one has been commented out."""
+        """Drops keys with no value, as when all that was under one has been commented out."""
         return {key: value for key, value in given.items() if value is not None} if isinstance(given, dict) else given
 
 
@@ -75,7 +75,7 @@ class _Link(_Section):
 
     @property
     def addresses(self) -> dict[tuple[str, str], str]:
-        """By node and interface, for the ends that have one."""
+        """The addresses by node and interface, for the ends that have one."""
         given = [*zip(self.ends, self.ipv4, strict=False), *zip(self.ends, self.ipv6, strict=False)]
         endpoints = (end for end in self.endpoints if not isinstance(end, str))
         given += [((end.node, end.interface), address) for end in endpoints for address in (end.ipv4, end.ipv6)]
@@ -125,7 +125,8 @@ class _Lab(BaseModel):
 def import_containerlab(
     path: Path, probers: list[str], switches: Collection[str] = (), hosts: Collection[str] = ()
 ) -> tuple[TopologyFile, list[str]]:
-    """Also gives a line for all that was left out or guessed. Without `probers`, one is added above the top level."""
+    """The topology, and a line for all that was left out or guessed. Without `probers`, one is added above the top
+    level."""
     wiring, notes, told = read_model(path, _Lab).topology, list[str](), [*probers, *switches, *hosts]
     if twice := {name for name in told if told.count(name) > 1}:
         raise BadInput(f"{min(twice)}: name it once, as --prober, --switch or --host")
@@ -176,13 +177,14 @@ def _free_from(first: IPv4Address, taken: set[str]) -> Iterator[IPv4Address]:
 
 
 def _made_up(address: IPv4Address, families: set[int]) -> str:
-    """In the families that the lab gives its hosts."""
+    """A made-up address in the families that the lab gives its hosts."""
     ipv6 = str(UNIQUE_LOCAL + int(address))
     return str(address) if 6 not in families else DualStack(str(address), ipv6) if 4 in families else ipv6
 
 
 def _switch(name: str, kind: str, address: IPv4Address, families: set[int], ports: list[tuple[str, str]]) -> Switch:
-    """SONiC and EOS have their own names for a container's interfaces, and mostly do not number their copies."""
+    """A switch for a containerlab node. SONiC and EOS have their own names for a container's interfaces, and mostly do
+    not number their copies."""
     own_name = kinds.PORT_NAMES.get(kind)
     switch = Switch(
         name=name,
@@ -215,8 +217,8 @@ def _ports(wiring: _Wiring, told: set[str], notes: list[str]) -> Ports:
 
 
 def _hosts(wiring: _Wiring, ports: Ports, others: set[str], given: set[str], notes: list[str]) -> list[str]:
-    """A node of a general kind is a router if its image is one's. Where no image is, it is taken for a router if it
-    has several links, and one of them to another such node."""
+    """The nodes that are hosts. A node of a general kind is a router if its image is one's. Where no image is, it is
+    taken for a router if it has several links, and one of them to another such node."""
     unknown = {name for name in ports if not kinds.is_known(wiring.kind_of(name))}
     general = unknown | {name for name in ports if wiring.kind_of(name) in kinds.GENERAL}
     routers = {name for name in general if ROUTER_IMAGE.search(wiring.image_of(name))}
@@ -274,7 +276,7 @@ def _tops(ports: Ports, switches: list[str], hosts: list[str]) -> list[str]:
 
 
 def _free_port(taken: list[str]) -> str:
-    """One beyond the highest, and spelt like it."""
+    """A port's name one beyond the highest, and spelt like it."""
     numbered = [found for name in taken if (found := re.fullmatch(r"(.*?)(\d+)", name))]
     highest = max(numbered, key=lambda found: int(found[2]), default=None)
     if highest is None:

@@ -18,7 +18,8 @@ FIRST_REMARK = 1_000_000  # in the mirror's ACL, after its rules
 
 
 def printout(setup: SwitchSetup, running: Path | None) -> Printout:
-    """A source of a session has one ACL, so each family has a session of its own. The first one moves the marks."""
+    """An EOS switch's files. A source of a session has one ACL, so each family has a session of its own. The first one
+    moves the marks."""
     parts = list[Printout]()
     for family in sorted({*map(family_of, setup.probers)}):
         probers = [prober for prober in setup.probers if family_of(prober) == family]
@@ -32,7 +33,7 @@ def printout(setup: SwitchSetup, running: Path | None) -> Printout:
 
 @dataclass(frozen=True)
 class Eos:
-    """For one family."""
+    """A switch's set-up for one family."""
 
     setup: SwitchSetup
     present: RunningConfig | None
@@ -52,7 +53,8 @@ class Eos:
 
     @property
     def _guarded(self) -> list[str]:
-        """An interface has one ACL, so ours goes only where it is known to replace none."""
+        """The interfaces that get our ACL. An interface has one ACL, so ours goes only where it is known to replace
+        none."""
         if (present := self.present) is None or self.family not in self.setup.ends:
             return []
         return [name for name in present.ways_in if not (present.filter_on(name) or present.may_share_filter(name))]
@@ -64,7 +66,8 @@ class Eos:
 
     @property
     def _why_no_decapsulation(self) -> str | None:
-        """What a switch unwraps has met its ACLs only with the outer header, so only the probers' may get there."""
+        """What the operator must do before IP-in-IP may be unwrapped, if anything. What a switch unwraps has met its
+        ACLs only with the outer header, so only the probers' may get there."""
         if self.family not in self.setup.ends:
             return f"give the switch an IPv{self.family} address"
         if self.present is None:
@@ -139,7 +142,7 @@ class Eos:
         return lines + [f"qos map dscp {mark} to traffic-class {tc}" for mark, tc in setup.traffic_classes.items()]
 
     def _undo(self) -> list[str]:
-        """The session goes before its filter, and decapsulation before its guard."""
+        """The commands that undo the set-up. The session goes before its filter, and decapsulation before its guard."""
         ip, name, guard = KEYWORDS[self.family], NAMES[self.family], guard_of(self.family)
         lines = [f"! Undoes: {UNTESTED}", f"no monitor session {name}", f"no {ip} access-list {name}"]
         lines.append(f"no ip decap-group {name}")
@@ -154,7 +157,8 @@ class Eos:
         return lines
 
     def _access_list(self, name: str, rules: list[str], remarks: dict[int, str]) -> list[str]:
-        """EOS refuses a rule whose number is taken. Removing the whole list would leave the session unfiltered."""
+        """The commands that replace an ACL's rules one by one. EOS refuses a rule whose number is taken. Removing the
+        whole list would leave the session unfiltered."""
         numbered = {10 * at: rule for at, rule in enumerate(rules, 1)} | remarks
         steps = [f"no {number}" for number in self._rules_of(name) if number not in numbered]
         steps += [step for number, rule in numbered.items() for step in (f"no {number}", f"{number} {rule}")]

@@ -20,7 +20,8 @@ MOST_VLANS = 4094
 
 
 def guard_of(family: int) -> str:
-    """A decap-group takes any source, so an ACL of this name on the ports has to keep others out."""
+    """The name of the ACL that guards decapsulation. A decap-group takes any source, so an ACL of this name on the
+    ports has to keep others out."""
     return f"{NAMES[family]}-decap"
 
 
@@ -84,13 +85,14 @@ class RunningConfig:
         return next((name for name in self._filters_on(interface) if name != guard_of(self.family)), None)
 
     def may_share_filter(self, interface: str) -> bool:
-        """Whether it has no filter, and its parent or a subinterface has one. The platform says which wins."""
+        """Whether the interface has no filter, and its parent or a subinterface has one. The platform says which
+        wins."""
         parent, dot, _ = interface.partition(".")
         kin = [name for name in self.interfaces if (name == parent if dot else name.startswith(f"{parent}."))]
         return not self.filter_on(interface) and any(map(self.filter_on, kin))
 
     def is_only_a_parent(self, interface: str) -> bool:
-        """Whether it forwards nothing but what its subinterfaces take."""
+        """Whether the interface forwards nothing but what its subinterfaces take."""
         commands = self.interfaces[interface]
         return "no switchport" in commands and not _values(commands, r"ip address|ipv6 (address|enable)")
 
@@ -112,7 +114,7 @@ class RunningConfig:
 
 
 def _routed(interfaces: dict[str, list[str]]) -> dict[str, Routed]:
-    """With the VLANs that VXLAN carries, whether or not they have an interface."""
+    """The routed interfaces, with the VLANs that VXLAN carries, whether or not those have an interface."""
     tunnels = [line for name, lines in interfaces.items() if name.startswith("Vxlan") for line in lines]
     vlans = {f"Vlan{n}" for listed in _values(tunnels, r"vxlan vlan (?:add )?([\d,-]+) vni") for n in _numbers(listed)}
     vrfs, found = _values(tunnels, r"vxlan vrf (\S+) vni"), {}
@@ -126,7 +128,7 @@ def _routed(interfaces: dict[str, list[str]]) -> dict[str, Routed]:
 
 
 def _vlans_on(commands: list[str], routed: dict[str, Routed]) -> list[str]:
-    """Of a switched port."""
+    """The VLANs on a switched port."""
     if "switchport mode trunk" not in commands:
         return [f"Vlan{number}" for number in _values(commands, r"switchport access vlan (\d+)") or ["1"]]
     if allowed := _values(commands, r"switchport trunk allowed vlan (?:add )?([\d,-]+)"):
@@ -135,7 +137,8 @@ def _vlans_on(commands: list[str], routed: dict[str, Routed]) -> list[str]:
 
 
 def _rewriting(commands: list[str], text: str) -> list[str]:
-    """A policy is not followed to its classes and ACLs. It is named if anything in the file sets a DSCP or a queue."""
+    """Sentences on the settings that may rewrite a probe's DSCP. A policy is not followed to its classes and ACLs. It
+    is named if anything in the file sets a DSCP or a queue."""
     has_setter = re.search(r"^\s*set (dscp|traffic.class)\b", text, re.MULTILINE)
     found = [
         f"the policy {name} may change a probe's DSCP or queue" for name in _values(commands, POLICY) if has_setter
@@ -145,7 +148,7 @@ def _rewriting(commands: list[str], text: str) -> list[str]:
 
 
 def _numbers(listed: str) -> list[int]:
-    """As in `10-12,20`, or `0 1`."""
+    """The numbers in a list such as `10-12,20`, or `0 1`."""
     ranges = re.findall(r"(\d+)(?:-(\d+))?", listed)
     return [number for first, last in ranges for number in range(int(first), min(int(last or first), MOST_VLANS) + 1)]
 

@@ -61,7 +61,7 @@ def touched_by(old: Parsed, new: Parsed) -> set[str]:
 
 
 def excerpt_of(old: Parsed, new: Parsed, fabric: Fabric, touched: set[str]) -> TopologyFile:
-    """`fabric` is the old file's."""
+    """The excerpt around the touched switches. `fabric` is the old file's."""
     peers = {peer for it in (old, new) for peer in _peers(it, touched) if peer in new.switches}
     with_odd_hosts = fabric.with_unprobed_hosts + fabric.upper_switches
     if not (touched | peers).isdisjoint(fabric.left_out) or not touched.isdisjoint(with_odd_hosts):
@@ -107,7 +107,7 @@ def _check_unique(new: Parsed, switches: set[str], hosts: set[str]) -> None:
 
 
 def _with_ways(fabric: Fabric, switches: set[int], touched: set[str]) -> set[int]:
-    """Those, and one way up and one way down from each, as far as there is one that avoids the touched switches."""
+    """The switches, with one way up and one way down from each, as far as one avoids the touched switches."""
     found, is_free = set(switches), np.ones(len(fabric), bool)
     is_free[[fabric.number[name] for name in touched if name in fabric.number]] = False
     for step_down in (-1, 1):

@@ -118,7 +118,8 @@ class Inventory:
         return name == wanted if wanted else bool(USUAL_LOOPBACKS.fullmatch(name))
 
     def _named(self, devices: list[Row]) -> dict[int, Row]:
-        """NetBox allows a device no name, and one name to devices of different sites or tenants."""
+        """The devices by ID, each with a name of its own. NetBox allows a device no name, and one name to devices of
+        different sites or tenants."""
         named, uses = {}, Counter(device["name"] for device in devices)
         for device in devices:
             number, name = device["id"], device["name"]
@@ -146,7 +147,7 @@ class Inventory:
                 )
 
     def _name(self, interface: Row) -> str:
-        """Of its device."""
+        """The name of an interface's device."""
         return str(self._devices[interface["device"]["id"]]["name"])
 
     def topology(self) -> TopologyFile:
@@ -178,7 +179,8 @@ class Inventory:
         return TopologyFile.model_construct(switches=listed, hosts=once, probers=addresses)
 
     def _tell_of_strays(self, others: list[Row], switches: set[int]) -> None:
-        """A device that hangs from a host shows that the host may be a switch, of a role that was not given."""
+        """Notes the devices that are left out because no cable joins them to a switch. A device that hangs from a host
+        shows that the host may be a switch, of a role that was not given."""
         peers = {d["id"]: {far["device"]["id"] for _, far in self._cables[d["id"]]} for d in others}
         strays = [device for device in others if switches.isdisjoint(peers[device["id"]])]
         if uncabled := [device["name"] for device in strays if not peers[device["id"]]]:
@@ -190,7 +192,7 @@ class Inventory:
                 self.notes.append(f"left out: {stray['name']}: it hangs from {peer['name']}, a {role}{cure}")
 
     def _reached(self, switches: list[Row], probers: list[Row]) -> list[Row]:
-        """If none is, the rules will say so."""
+        """The switches that cables join to a prober. If there are none it gives all, and validation says so."""
         wiring = [
             Switch.model_construct(name=d["name"], ports=[self._name(far) for _, far in self._cables[d["id"]]])  # type: ignore[call-arg]
             for d in switches
@@ -220,7 +222,7 @@ class Inventory:
         return found
 
     def _address_on(self, interface: int) -> str:
-        """Of its own and those of the VLANs and bridges that it carries: the primary, or else the nearest, or none."""
+        """The address on an interface or on the VLANs and bridges that it carries: the primary, or else the nearest."""
         carried = [interface]
         for each in carried:  # which grows
             carried += sorted(set(self._carried.get(each, ())).difference(carried))
@@ -256,7 +258,8 @@ class Inventory:
         return switch.model_copy(update={field: value for field, value in optional.items() if value})
 
     def _own_address(self, device: Row) -> str:
-        """A management port's will not do: no probe gets there, and no copy comes from there."""
+        """A switch's or prober's address. A management port's will not do: no probe gets there, and no copy comes from
+        there."""
         if address := self._loopbacks.get(device["id"]):
             return address
         loopback = self._selection.loopback or "Loopback0, lo0 or the like"
@@ -281,7 +284,7 @@ class Inventory:
 
 
 def _in_place_of(before: str | None, address: str) -> str:
-    """That of the other family is kept."""
+    """The new address, together with the old one of the other family."""
     other = before and in_family(before, 4 if family_of(address) == 6 else 6)
     return one_address([address, other] if other else address)
 

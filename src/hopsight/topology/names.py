@@ -28,7 +28,8 @@ def interface_of_nic(fabric: Fabric, nic: int) -> str:
 
 
 def may_be_bonded(fabric: Fabric, nic: int) -> bool:
-    """A bond to one ToR is one port, so only its name shows it. A bundle may have any name but a single port's."""
+    """Whether a NIC may be a bond. A bond to one ToR is one port, so only its name shows it. A bundle may have any name
+    but a single port's."""
     return bool(fabric.bond_mate[nic] != nic or not PORT_NAME.fullmatch(interface_of_nic(fabric, nic)))
 
 

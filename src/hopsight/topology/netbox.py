@@ -42,7 +42,8 @@ def _asking(url: str, token: str) -> Iterator[Any]:
 
 
 def _rows(endpoint: Any, fields: str, **filters: object) -> list[Row]:
-    """Each page begins after the last ID. By offsets, a row that went meanwhile would take another with it."""
+    """All of an endpoint's rows. Each page begins after the last ID. By offsets, a row that went meanwhile would take
+    another with it."""
     found: list[Row] = []
     while True:
         last = found[-1]["id"] if found else 0
@@ -65,7 +66,8 @@ def by_tenant(url: str, token: str, sites: list[str], without_too: bool = False)
 
 
 def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyFile, list[str]]:
-    """Also says what was left out or guessed. The BadInput has a line for each thing to mend in NetBox."""
+    """The site's topology, and what was left out or guessed. The BadInput has a line for each thing to mend in
+    NetBox."""
     with _asking(url, token) as api:
         devices = _rows(
             api.dcim.devices,

@@ -47,7 +47,8 @@ def _of_address(address: str, running: Running) -> list[str]:
 
 
 def _of_overlays(switch: Switch, ports: list[str], topology: TopologyFile, running: Running) -> list[str]:
-    """A port may carry several interfaces. A host's is known by its subnet; to a switch, any plain one will do."""
+    """Sentences on the ports that lead into a VRF or VXLAN. A port may carry several interfaces. A host's is known by
+    its subnet; to a switch, any plain one will do."""
     peers = defaultdict[str, list[str]](list)
     for port, peer in zip(ports, switch.ports, strict=True):
         carried, addresses = running.routed_on(port), [*map(ip_address, topology.hosts.get(peer, ()))]

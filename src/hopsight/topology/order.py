@@ -23,8 +23,9 @@ def in_order(clos: TopologyFile, level: dict[str, int] | None = None) -> list[Sw
 
 
 def _above_and_tors(clos: TopologyFile, level: dict[str, int]) -> tuple[list[Switch], list[Switch]]:
-    """Of one domain. A prober takes one stretch of the ToRs, so a rack that not all probers reach goes in the middle of
-    the stretch of the first that does. Otherwise the file's order stands."""
+    """Orders one domain's switches above the racks, and its ToRs. A prober takes one stretch of the ToRs, so a rack
+    that not all probers reach goes in the middle of the stretch of the first that does. Otherwise the file's order
+    stands."""
     switches = sorted(clos.switches, key=lambda switch: level[switch.name])
     names = tors_in(clos, level)
     above, tors = [s for s in switches if s.name not in names], [s for s in switches if s.name in names]

@@ -92,13 +92,13 @@ def barred_checks(fabric: Fabric, prober: str) -> list[np.ndarray]:
 
 
 def tops_of(fabric: Fabric, prober: str) -> list[int]:
-    """The switches that it links to."""
+    """The switches that the prober links to."""
     rows = np.flatnonzero((fabric.port_kind == TO_PROBER) & (fabric.port_peer == fabric.prober_names.index(prober)))
     return sorted(set((np.searchsorted(fabric.port_start, rows, side="right") - 1).tolist()))
 
 
 def uplinks_of(config: Config, prober: str, fabric: Fabric) -> list[Uplink]:
-    """The configuration may have more, to switches that have left the topology."""
+    """A prober's uplinks in this topology. The configuration may have more, to switches that have left the topology."""
     named = config.probers[prober].uplinks
     tops = tops_of(fabric, prober)
     columns = (

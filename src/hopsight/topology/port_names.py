@@ -11,7 +11,7 @@ def sonic_name(interface: str, lanes: int = SONIC_LANES) -> str:
 
 
 def eos_name(interface: str) -> str:
-    """It also spells out what `show` commands shorten."""
+    """The interface's name in EOS, with what `show` commands shorten spelt out."""
     if bundle := re.fullmatch(r"(?i:po|port-channel)([1-9]\d*)", interface):
         return f"Port-Channel{bundle[1]}"
     found = re.fullmatch(r"(?i:et|eth|ethernet)([1-9]\d*(?:[_/]\d+)*)", interface)

@@ -27,13 +27,14 @@ log = structlog.get_logger()
 
 
 class Contents(NamedTuple):
-    """Of a valid topology file."""
+    """What identifies a valid topology file."""
 
     fingerprint: int
     digest: str  # of its bytes
 
     def is_same(self, other: "Contents") -> bool:
-        """A new release may build the same bytes differently, and a new comment builds the same."""
+        """Whether the two have the same bytes, or build the same topology. A new release may build the same bytes
+        differently, and a new comment builds the same."""
         return self.fingerprint == other.fingerprint or self.digest == other.digest
 
 
@@ -63,7 +64,7 @@ class TopologyWatch:
 
     @property
     def contents(self) -> Contents | None:
-        """Of the file as it is now. None if it is not valid, or has yet to be checked."""
+        """The contents of the file as it is now. None if it is not valid, or has yet to be checked."""
         return self._found if self._stamp() == self._checked else None
 
     def _digest(self) -> str:
@@ -72,13 +73,14 @@ class TopologyWatch:
         return ""
 
     def await_check(self) -> None:
-        """Until `filed` tells of a file that has only just changed."""
+        """Waits until `filed` tells of a file that has only just changed."""
         deadline = time.monotonic() + LONGEST_CHECK_S
         while self._stamp() != self._checked and time.monotonic() < deadline:
             time.sleep(POLL_S / 10)
 
     def _stamp(self) -> list[tuple[int, int, int]]:
-        """The configuration is read again too, so it has to be as sound as the topology."""
+        """What changes whenever the topology or the configuration file does. The configuration is read again too, so it
+        has to be as sound as the topology."""
         self._config.follow_link()
         try:
             files = [path.stat() for path in (self._config.topology, self._config.path)]
@@ -98,7 +100,7 @@ class TopologyWatch:
                     time.sleep(RETRY_S)
 
     def _check(self, stamp: list[tuple[int, int, int]]) -> None:
-        """In a process of its own: parsing a large file would hold up this one's packets for seconds."""
+        """Checks the file in a process of its own: parsing a large one would hold up this one's packets for seconds."""
         command = [sys.executable, "-m", "hopsight", "check", "--json", "--running", "--config", str(self._config.path)]
         digest = self._digest()
         check = subprocess.run(["nice", *command], capture_output=True, text=True, timeout=HUNG_S)
@@ -114,6 +116,6 @@ class TopologyWatch:
 
 
 def start_over(config: Config) -> NoReturn:
-    """The process keeps its ID, so a service manager notices nothing."""
+    """Runs this process's command anew. The process keeps its ID, so a service manager notices nothing."""
     log.info("changing to the new topology")
     os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], os.environ | {HOME_VARIABLE: str(config.home)})

@@ -65,12 +65,13 @@ def _removed(path: Path, old: TopologyFile, new: TopologyFile, earlier: Parts) -
 
 
 def _probers_links(described: TopologyFile) -> set[Part]:
-    """The configuration names these too, and the nodes refuse a topology that does not suit it."""
+    """The probers' links. The configuration names these too, and the nodes refuse a topology that does not suit it."""
     return {(peer, switch.name) for switch in described.switches for peer in switch.ports if peer in described.probers}
 
 
 def _parts(described: TopologyFile) -> Parts:
-    """The cables to hosts are so many that every cable between switches could hide in a tenth of them."""
+    """What a topology has of each kind, with the two kinds of cable apart. The cables to hosts are so many that every
+    cable between switches could hide in a tenth of them."""
     switches = {switch.name for switch in described.switches}
     parts: Parts = {"switches": {(name,) for name in switches}, "hosts": {(name,) for name in described.hosts}}
     parts |= {FABRIC_CABLES: set(), HOST_CABLES: set()}
@@ -89,7 +90,8 @@ def _text(described: TopologyFile, suffix: str) -> str:
 
 
 def _write(path: Path, text: str, like: Path) -> None:
-    """A node that starts meanwhile, or after a power cut, must find one whole file or the other."""
+    """Replaces the file in one step. A node that starts meanwhile, or after a power cut, must find one whole file or
+    the other."""
     with draft_of(path, like) as draft, draft.open("w", encoding="utf-8") as file:
         file.write(text)
         file.flush()

@@ -103,7 +103,7 @@ def bonded_hosts(described: TopologyFile) -> dict[tuple[str, str], set[str]]:
 
 
 def partners_in(described: TopologyFile) -> dict[str, set[str]]:
-    """For each switch with a bonded host: itself, and all the others that its hosts are bonded to."""
+    """For each switch with a bonded host, itself and all the others that its hosts are bonded to."""
     found: dict[str, set[str]] = {}
     for switches in set(map(frozenset, bonded_hosts(described).values())):
         for name in switches:
@@ -238,7 +238,8 @@ def _hosts(described: TopologyFile) -> Iterator[Mistake]:
 
 
 def _shape(described: TopologyFile) -> Iterator[Mistake]:
-    """Each domain holds bare rails, or a Clos with its probers above the top level and most racks at the lowest."""
+    """The mistakes in the fabric's shape. Each domain holds bare rails, or a Clos with its probers above the top level
+    and most racks at the lowest."""
     level = levels_of(described)
     if not level:
         yield Mistake(
@@ -275,7 +276,8 @@ def _shape(described: TopologyFile) -> Iterator[Mistake]:
 
 
 def _reach(described: TopologyFile, level: dict[str, int], racks: set[str], bare: set[str]) -> Iterator[Mistake]:
-    """A copy's hop is told from its switch's level, so a domain's probers must be equally far from its racks."""
+    """The mistakes in where the probers are. A copy's hop is told from its switch's level, so a domain's probers must
+    be equally far from its racks."""
     highest = [switch for switch in described.switches if level.get(switch.name) == 0]
     tops = {name: {s.name for s in highest if name in s.ports} for name in described.probers}
     if len(set(map(frozenset, tops.values()))) == 1:

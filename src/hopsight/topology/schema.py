@@ -11,7 +11,7 @@ from hopsight.topology.systems import System
 
 
 def _with_colons(mac: object) -> object:
-    """Switches print a MAC as 001c.7300.0099, and Windows as 00-1C-73-00-00-99."""
+    """A MAC with colons. Switches print a MAC as 001c.7300.0099, and Windows as 00-1C-73-00-00-99."""
     if isinstance(mac, str) and re.fullmatch(r"[0-9a-fA-F]{12}", digits := re.sub("[.-]", "", mac)):
         return bytes.fromhex(digits).hex(":")
     return mac

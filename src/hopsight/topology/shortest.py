@@ -20,7 +20,7 @@ def ways_among(wiring: Cabling, switches: np.ndarray) -> Ways:
 
 
 def links_among(size: int, links: np.ndarray, switches: np.ndarray) -> np.ndarray:
-    """As `Ways.has_link`, for any links among so many switches. `links` has a row for each end."""
+    """What `Ways.has_link` gives, for any links among so many switches. `links` has a row for each end."""
     return _ways(np.zeros(size, int), _both_ways(links), switches).has_link
 
 
@@ -109,7 +109,7 @@ def _ends_of(wiring: Cabling) -> np.ndarray:
 
 
 def _both_ways(links: np.ndarray) -> np.ndarray:
-    """From where and to where each link leads one way, and then the other way."""
+    """The links, and then the same with their ends swapped."""
     return np.hstack([links, links[::-1]])
 
 
@@ -121,7 +121,7 @@ def _sources(size: int, kinds: list[np.ndarray], switches: np.ndarray) -> list[n
 
 
 def _sums(size: int, kinds: list[np.ndarray]) -> np.ndarray:
-    """Sums of random numbers stand for the sets of neighbours."""
+    """For each switch, a sum of random numbers that stands for its set of neighbours."""
     sums, marks = np.zeros(size, np.int64), np.random.default_rng(0).integers(1 << 62, size=(len(kinds), size))
     for own, ends in zip(marks, kinds, strict=True):
         np.add.at(sums, ends[0], own[ends[1]])

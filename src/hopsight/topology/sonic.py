@@ -94,7 +94,7 @@ class Sonic:
         return {table: own for table in sorted(shared) if (own := self._ports_before_ours(table))}
 
     def _ports_before_ours(self, name: str) -> list[str]:
-        """Empty unless the table's ports end with all of ours, in our order, and out of its own."""
+        """The table's ports that come before ours, if it ends with all of ours, in our order and out of its own."""
         if not (self.present and (table := self.present.ACL_TABLE.get(name))) or name.startswith(PREFIX):
             return []
         ours = self._stages.get(table.stage.lower(), [])
@@ -113,7 +113,7 @@ class Sonic:
 
     @cached_property
     def _former_classes(self) -> dict[tuple[str, int], str]:
-        """By map and mark, the traffic class or `NONE` before any load moved it. Our rules' names keep it."""
+        """The traffic class, or `NONE`, of each map and mark before any load moved it. Our rules' names keep it."""
         if self.present is None:
             return {}
         classes = self.present.DSCP_TO_TC_MAP.get(self.qos_map, {})
@@ -138,14 +138,14 @@ class Sonic:
 
     @cached_property
     def _stages(self) -> dict[str, list[str]]:
-        """The ports to be mirrored in each."""
+        """The ports to be mirrored in each stage."""
         can_egress = self.chip.has_egress_stage or (self.present and self.present.mirror_table("egress"))
         stages = {"ingress": self.setup.entering, "egress": self.setup.leaving if can_egress else []}
         return {stage: ports for stage, ports in stages.items() if ports}
 
     @cached_property
     def _config_db(self) -> dict[str, Entries]:
-        """For `config load`, which merges it into what the switch has."""
+        """The entries for `config load`, which merges them into what the switch has."""
         session = {
             "type": "ERSPAN",
             "src_ip": self.setup.address,
@@ -178,7 +178,7 @@ class Sonic:
         return {name: entries for name, entries in found.items() if entries}
 
     def _priority(self, table: str) -> int:
-        """Only a table's first match acts, so ours go first."""
+        """A priority above the table's other rules, since only its first match acts."""
         rules = self.present.ACL_RULE.items() if self.present else ()
         taken = [rule.PRIORITY for key, rule in rules if key.partition("|")[0] == table and not rule.is_ours]
         return max([LEAST_PRIORITY, *(number + 1 for number in taken)])
@@ -211,7 +211,8 @@ class Sonic:
 
     @property
     def _tunnel_queues(self) -> dict[str, str]:
-        """As SONiC chooses for its stock tunnel, so that what is unwrapped stays in its queue."""
+        """The tunnel's queue settings, as SONiC chooses for its stock tunnel so that unwrapped packets keep their
+        queue."""
         if self.chip.is_broadcom:
             is_leaf = self.present and "LeafRouter" in str(self.present.metadata.get("type"))
             return {"dscp_mode": "pipe" if is_leaf else "uniform"}
@@ -219,7 +220,7 @@ class Sonic:
         return {"dscp_mode": "pipe"} | ({"decap_dscp_to_tc_map": self.qos_map} if has_map else {})
 
     def _decapsulation(self) -> list[dict[str, Any]]:
-        """For `swssconfig`, since config_db has no place for it."""
+        """The entries for `swssconfig`, since config_db has no place for decapsulation."""
         tunnels, ends = self._tunnels(self.setup.probers)
         return [{key: fields, "OP": "SET"} for key, fields in (tunnels | ends).items()]
 
@@ -254,12 +255,12 @@ class Sonic:
 
 
 def _rule_name(mark: int, end: str, prober: str) -> str:
-    """For what it matches, since loading a rule merges its fields with those of any that has its name."""
+    """Names a rule for what it matches, since loading one merges its fields with those of any that has its name."""
     return f"{PREFIX}_{mark}_{end.upper()}_{_as_name(prober)}"
 
 
 def _as_name(address: str) -> str:
-    """A colon would end the name in the switch's database."""
+    """An address as a part of a name. A colon would end the name in the switch's database."""
     return ip_address(address).packed.hex().upper() if ":" in address else address.replace(".", "_")
 
 

@@ -85,7 +85,7 @@ class ConfigDb(BaseModel):
         )
 
     def _routed(self) -> dict[str, Routed]:
-        """With the VLANs that VXLAN carries, whether or not they have an interface."""
+        """The routed interfaces, with the VLANs that VXLAN carries, whether or not those have an interface."""
         entries = self.INTERFACE | self.LOOPBACK_INTERFACE | self.PORTCHANNEL_INTERFACE | self.VLAN_INTERFACE
         entries |= self.VLAN_SUB_INTERFACE
         carried = sorted({str(entry.get("vlan")) for entry in self.VXLAN_TUNNEL_MAP.values()})
@@ -106,7 +106,8 @@ class ConfigDb(BaseModel):
         return found
 
     def _rewriting(self) -> dict[str, list[str]]:
-        """A class and its mark share a traffic class, so no map from that can keep the two apart."""
+        """Sentences on what rewrites the DSCP, by port. A class and its mark share a traffic class, so no map from that
+        can keep the two apart."""
         maps = {key: _referred(entry.get("tc_to_dscp_map")) for key, entry in self.PORT_QOS_MAP.items()}
         return {
             port: [f"the TC_TO_DSCP_MAP {name} rewrites the DSCP of what leaves"]
@@ -116,14 +117,15 @@ class ConfigDb(BaseModel):
         }
 
     def _classes_with_wred(self) -> set[str]:
-        """On any port. A key of QUEUE ends with a number, or with a range such as 3-4."""
+        """The traffic classes that have WRED on any port. A key of QUEUE ends with a number, or with a range such as
+        3-4."""
         ranges = [key.rpartition("|")[2] for key, entry in self.QUEUE.items() if entry.get("wred_profile")]
         queues = {queue for queue in "01234567" for own in ranges if own[:1] <= queue <= own[-1:]}
         mapped = {str(number) for own in self.TC_TO_QUEUE_MAP.values() for number in own if str(own[number]) in queues}
         return mapped if self.TC_TO_QUEUE_MAP else queues
 
     def mirror_table(self, stage: str) -> str | None:
-        """SONiC allows one in each stage."""
+        """The name of that stage's mirror table, of which SONiC allows one."""
         tables = self.ACL_TABLE.items()
         return next((n for n, table in tables if (table.type.upper(), table.stage.lower()) == ("MIRROR", stage)), None)
 
@@ -145,5 +147,5 @@ class ConfigDb(BaseModel):
 
 
 def _referred(value: object) -> str:
-    """Older releases write a reference, as [DSCP_TO_TC_MAP|AZURE]."""
+    """The name that a reference points to. Older releases write a reference, as [DSCP_TO_TC_MAP|AZURE]."""
     return str(value or "").strip("[]").rpartition("|")[2]

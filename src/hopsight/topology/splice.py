@@ -69,7 +69,7 @@ def _tops(fabric: Fabric) -> list[frozenset[str]]:
 
 
 def _in_order(new: Parsed, fabric: Fabric, part: Fabric) -> list[str]:
-    """As `order.in_order`. Otherwise the order, and whether every prober reaches every rack, depend on all links."""
+    """The switches in the order of `order.in_order`. Raises NotLocal if that would depend on all links."""
     level, rack_levels = dict[str, int](), set[int]()
     for each in (fabric, part):
         level |= zip(each.names, each.level.tolist(), strict=True)

@@ -29,7 +29,8 @@ _divisions: dict[tuple[int, int | None], Division] = {}  # replaced as a whole, 
 
 
 def is_small_step(old: Fabric, new: Fabric, cell_size: int | None) -> bool:
-    """The probers and their links stay, as do the number of levels and of cells, and most switches' order."""
+    """Whether nodes can take the change in while they run: the probers and their links stay, as do the number of levels
+    and of cells, and most switches' order."""
     found = np.array([new.number.get(name, NONE) for name in old.names])
     is_in_order = len(_out_of_order(found)) <= MOST_REORDERED * len(old)
     return has_same_frame(divided(old, cell_size), divided(new, cell_size)) and is_in_order
@@ -42,7 +43,8 @@ def has_same_frame(old: Division, new: Division) -> bool:
 
 
 def keeping_order(change: Renumbering) -> Renumbering:
-    """Plans and reports name stretches of numbers. So a switch that has changed places goes, and comes as a new one."""
+    """The renumbering, without the switches that have changed places. Plans and reports name stretches of numbers. So a
+    switch that has changed places goes, and comes as a new one."""
     if not (moved := _out_of_order(change.nodes)):
         return change
     nodes, graph = change.nodes.copy(), change.source
@@ -70,7 +72,8 @@ def _out_of_order(numbers: np.ndarray) -> list[int]:
 
 
 def divided(fabric: Fabric, cell_size: int | None) -> Division:
-    """An api node needs each topology's several times, and it takes a pass over every port."""
+    """The fabric's cells, remembered. An api node needs each topology's several times, and it takes a pass over every
+    port."""
     global _divisions
     if not (found := _divisions.get(key := (fabric.fingerprint, cell_size))):
         graph = build_graph(fabric)[0]

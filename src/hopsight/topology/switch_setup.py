@@ -160,8 +160,8 @@ def bound_ports(switch: Switch, dialect: Dialect, running: Running | None, warni
 
 
 def _aliases_meant(switch: Switch, running: Running) -> dict[str, str]:
-    """One port's alias may be another's name. The topology's other names, or the switch's neighbours, must then show
-    which it means."""
+    """The ports that the topology's names mean, where those are aliases. One port's alias may be another's name. The
+    topology's other names, or the switch's neighbours, must then show which it means."""
     plain = {alias: port for alias, port in running.aliases.items() if alias not in running.ports}
     unclear = [name for name in switch.interfaces if name in running.ports and running.aliases.get(name, name) != name]
     if not unclear:
@@ -200,7 +200,8 @@ def _unlisted_names(switch: Switch, dialect: Dialect, running: Running | None, w
 def queue_warnings(
     probing: Probing, given: Mapping[int, int], present: Mapping[int, str], option: str = ""
 ) -> list[str]:
-    """For each mark that is not known to share a queue with its class's own DSCP. `option` chooses that map."""
+    """A warning for each mark that is not known to share a queue with its class's own DSCP. `option` chooses that
+    map."""
     warnings = []
     for label, traffic in probing.classes.items():
         wanted, marked = present.get(traffic.dscp), str(given.get(traffic.mark, present.get(traffic.mark)))

@@ -7,7 +7,8 @@ System = Literal["sonic", "sonic-spectrum", "sonic-tofino", "eos"]
 
 
 def system_of(platform: str) -> System | None:
-    """From an inventory's name for it. `sonic` alone is left open, since it does not say which chip it runs on."""
+    """The system that an inventory's platform names. `sonic` alone is left open, since it does not say which chip it
+    runs on."""
     words = set(re.split("[^a-z]+", platform.lower()))
     if words & {"eos", "ceos", "veos"}:
         return "eos"

@@ -43,14 +43,15 @@ def tiers_of(wiring: Cabling) -> list[Tiers]:
 
 @lru_cache(2)
 def tiers_over_servers(wiring: Cabling) -> list[Tiers]:
-    """By which servers lie behind a part. There are two where it is not known whether the probers' switches are racks
-    or the way out of the fabric, and then only what holds by both may be said."""
+    """The tiers by which servers lie behind a part. There are two where it is not known whether the probers' switches
+    are racks or the way out of the fabric, and then only what holds by both may be said."""
     return _joined(wiring, [(own, _over_servers(wiring, own, levels)) for own, levels in _by_island(wiring)])
 
 
 @lru_cache(2)
 def _by_island(wiring: Cabling) -> list[Readings]:
-    """Planes and buildings each have a top of their own. A bare rail is its own."""
+    """The top switches of each unconnected part of the wiring. Planes and buildings each have a top of their own. A
+    bare rail is its own."""
     fabric = wiring.fabric
     islands = islands_of(len(fabric), np.array([wiring.lower, wiring.upper]))
     return [(own := islands == first, _to_keep_paths_to(wiring, own)) for first in np.unique(islands[wiring.upper])]
@@ -65,10 +66,10 @@ def _joined(wiring: Cabling, islands: list[Readings]) -> list[Tiers]:
 
 
 def _to_keep_paths_to(wiring: Cabling, own: np.ndarray) -> list[np.ndarray]:
-    """The probers' switches are the top if they are the *core*, halfway between the racks that are farthest apart; or
-    if they are beyond the core, as borders are. Otherwise the core is. The probers' switches then still count, as they
-    may be the way out of the fabric, unless they are all racks themselves.
-    """
+    """The switches to which a rack must keep its paths. The probers' switches are the top if they are the *core*,
+    halfway between the racks that are farthest apart; or if they are beyond the core, as borders are. Otherwise the
+    core is. The probers' switches then still count, as they may be the way out of the fabric, unless they are all racks
+    themselves."""
     fabric, is_top = wiring.fabric, own & (wiring.fabric.level == 0)
     racks = wiring.has_hosts & own
     ways = ways_among(wiring, np.flatnonzero(racks if racks.any() else fabric.is_empty_rack & own))
@@ -84,10 +85,10 @@ def _to_keep_paths_to(wiring: Cabling, own: np.ndarray) -> list[np.ndarray]:
 
 
 def _over_servers(wiring: Cabling, own: np.ndarray, levels: list[np.ndarray]) -> list[np.ndarray]:
-    """The probers' switches are the way out if no rack has their `tier`. Without servers, they are racks if there are
-    several pods, and they have the `tier` and `pod` of some rack. With servers, they are so if they have a rack's
-    `tier`, or lie as far below the core as any rack does.
-    """
+    """The readings of the levels by which to tell which servers are behind a switch. The probers' switches are the way
+    out if no rack has their `tier`. Without servers, they are racks if there are several pods, and they have the `tier`
+    and `pod` of some rack. With servers, they are so if they have a rack's `tier`, or lie as far below the core as any
+    rack does."""
     fabric, (by_core, *others) = wiring.fabric, levels
     is_top, is_tor = own & (fabric.level == 0), own & (np.arange(len(fabric)) >= fabric.first_tor)
     if ((by_core == 0) == is_top)[own].all() or _are_labelled_apart(fabric, is_top):

@@ -15,8 +15,8 @@ PORTS_LOST = "the stored topology does not say which servers have ports that are
 
 
 class Unprobed:
-    """Its switches are the fabric's and then those that are left out. Its links are the cabling's, then the side links,
-    and then those that are not probed. Parallel links are one."""
+    """The cabling with what is not probed. Its switches are the fabric's and then those that are left out. Its links
+    are the cabling's, then the side links, and then those that are not probed. Parallel links are one."""
 
     def __init__(self, cabling: Cabling) -> None:
         fabric = cabling.fabric
@@ -48,7 +48,7 @@ class Unprobed:
         self.are_ports_lost = bool(has_unprobed_hosts(fabric.untested) and not fabric.unprobed_peers)
 
     def link(self, one: str, other: str) -> int | None:
-        """Only a side link, or one that is not probed."""
+        """The number of a side link, or of one that is not probed; None for any other."""
         return self._link.get(tuple(sorted(self.number.get(name, -1) for name in (one, other))))
 
     def ends_of(self, link: int) -> tuple[str, str]:
@@ -75,7 +75,7 @@ class Unprobed:
 
     @cached_property
     def buildings(self) -> np.ndarray:
-        """As `islands`, by the links between levels alone."""
+        """What `islands` gives, by the links between levels alone."""
         return self.islands(slice(self.side_links.start))
 
     def links_among(self, switches: np.ndarray) -> np.ndarray:
@@ -99,8 +99,8 @@ class Unprobed:
         )
 
     def _joins_twins(self, has_link: np.ndarray) -> np.ndarray:
-        """For each link: it is not probed, and its ends have the same other neighbours, as a pair of ToRs does. It is
-        then on no shortest way but that between its own ends. Without those, all the ToRs of a pod are alike."""
+        """For each link, whether it is not probed and its ends have the same other neighbours, as a pair of ToRs does.
+        It is then on no shortest way but that between its own ends. Without those, all the ToRs of a pod are alike."""
         is_so, own = np.zeros(len(has_link), bool), self.ends[:, self.first :]
         counts = Counter(own[:, has_link[self.first :]].ravel().tolist())
         sums = neighbourhoods_of(len(self.names), self.ends[:, : self.first][:, has_link[: self.first]])
@@ -109,7 +109,8 @@ class Unprobed:
         return is_so
 
     def hosts_behind(self, switches: Iterable[int]) -> set[str]:
-        """Those with a port that is not probed on one of the switches, or on a left-out switch that hangs from one."""
+        """The hosts with a port that is not probed on one of the switches, or on a left-out switch that hangs from
+        one."""
         if not self.switches_of:
             return set()
         is_behind, probed = np.isin(np.arange(len(self.names)), [*switches]), self._probed

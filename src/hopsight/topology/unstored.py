@@ -18,7 +18,7 @@ NAMES_SHOWN = 8
 
 @without_collection()
 def load_unstored(path: Path) -> Fabric | None:
-    """None if that release could not have built it."""
+    """The file as that release built it; None if it could not have."""
     try:
         described = read_model(path, TopologyFile)
         return _built(described, _levels(described))
@@ -36,7 +36,7 @@ def _levels(described: TopologyFile) -> dict[str, int]:
 
 
 def _built(described: TopologyFile, level: dict[str, int]) -> Fabric:
-    """Only the racks at the level of most were probed, with the switches that lead to them."""
+    """Builds only the racks at the level of most, and the switches that lead to them, as that release did."""
     with_hosts = dict.fromkeys(s.name for s in described.switches if not described.hosts.keys().isdisjoint(s.ports))
     racks = Counter(level[name] for name in with_hosts)
     lowest, kept = max(racks, key=lambda depth: (racks[depth], depth)), set[str]()

@@ -36,7 +36,7 @@ OTHER_FAMILY = "switches and hosts that have no address in the probers' family"
 
 
 class UpperNic(NamedTuple):
-    """One on a switch above the racks."""
+    """A NIC on a switch above the racks."""
 
     host: str
     address: str
@@ -88,7 +88,7 @@ class Watchable:
 
 
 def has_unprobed_hosts(untested: list[str]) -> bool:
-    """By a topology's `untested`, which is all that a stored one has of them."""
+    """Whether some hosts are not probed, by a topology's `untested`, which is all that a stored one has of them."""
     return any(sentence.startswith((OFF_LEVEL, PAIRED, BONDED, OTHER_FAMILY)) for sentence in untested)
 
 
@@ -131,7 +131,8 @@ def _dead_ends(
 def _without_foreign_ends(
     described: TopologyFile, level: dict[str, int], kept: set[str], tors: set[str], foreign: set[str]
 ) -> set[str]:
-    """No loopback can be addressed to a switch of another family. So it stays only if other probes cross it."""
+    """The kept switches, less the dead ends that lack the probers' address family. No loopback can be addressed to a
+    switch of another family. So it stays only if other probes cross it."""
     for switch in sorted(described.switches, key=lambda switch: -level[switch.name]) if foreign else ():
         is_end = switch.name not in tors and not _leads_on(switch, level, kept)
         if switch.address in foreign and is_end and level[switch.name]:
@@ -140,7 +141,7 @@ def _without_foreign_ends(
 
 
 def watchable(described: TopologyFile) -> Watchable:
-    """For a topology that keeps the rules."""
+    """Splits a valid topology into its Clos and the rest."""
     level, partners = levels_of(described), partners_in(described)
     foreign = out_of_reach(described.probers, described.hosts, {s.name: s.address for s in described.switches})
     racks, kept, tors, hostless = racks_in(described, partners, level, foreign), set[str](), set[str](), list[str]()
@@ -208,8 +209,8 @@ def _leads_on(switch: Switch, level: dict[str, int], kept: set[str]) -> bool:
 
 
 def _port_names(switch: Switch, hosts: dict[str, list[str]]) -> list[str]:
-    """A port without a name is known by its place in the file, which it must keep. A host's bond is one port, and is
-    not called after one member, since no probe shows which it took."""
+    """The name of each of a switch's ports. A port without a name is known by its place in the file, which it must
+    keep. A host's bond is one port, and is not called after one member, since no probe shows which it took."""
     names = [name or f"port {n}" for n, name in enumerate(switch.interfaces or [""] * len(switch.ports))]
     bundle_of = {member: bundle for bundle, members in switch.bundles.items() if members[1:] for member in members}
     members = defaultdict[str, list[str]](list)

@@ -71,7 +71,7 @@ class LabReceiver:
         self._overflows = self._seen = 0
 
     def receive(self) -> Packets | None:
-        """It gets nothing that was sent to the process before it, and all that a new lab sends."""
+        """The waiting packets: none that were sent to the process before this one, and all that a new lab sends."""
         if self._line.has_changed():
             self.overflows()
             self._receiver = Receiver(self._line.bank, self._at_once) if self._line.bank else None
@@ -100,13 +100,13 @@ class LabSender:
         self.ring()
 
     def ring(self) -> SendingRing | None:
-        """None while there is no lab."""
+        """The ring to send on; None while there is no lab."""
         if (line := self._line).has_changed():
             self._sender = RingSender(line.bank, self._ring, line.bell) if line.bank else None
         return self._sender.ring if self._sender else None
 
     def room(self) -> Room:
-        """If there is none, the probes are written where they cannot be sent from."""
+        """Room to write probes in. If the ring has none, it is spare memory from which they cannot be sent."""
         self.ring()
         return (self._sender.room() if self._sender else None) or self._spare
 

@@ -41,7 +41,8 @@ def _pcap_records(path: Path, start: bytes, file: BinaryIO) -> Iterator[tuple[in
 
 
 def _pcapng_records(path: Path, start: bytes, file: BinaryIO) -> Iterator[tuple[int, bytes]]:
-    """Each section has its own byte order and interfaces, and each interface its own link type."""
+    """The packets of a pcapng file, each with its link type. Each section has its own byte order and interfaces, and
+    each interface its own link type."""
     at, order, links = 0, "", dict[int, int]()
     while len(head := start + file.read(EMPTY_BLOCK_BYTES - len(start))) == EMPTY_BLOCK_BYTES:
         if head.startswith(SECTION):

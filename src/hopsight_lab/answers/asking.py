@@ -39,7 +39,7 @@ def answers_of(seed: int, files: Sequence[Path]) -> list[Answer]:
 
 
 class _Night:
-    """Its questions depend on the seed alone, so two versions get the same."""
+    """One simulated night, whose questions depend on the seed alone, so that two versions get the same."""
 
     def __init__(self, seed: int, files: Sequence[Path]) -> None:
         self._seed, self._drawn, self._chance = seed, draw(seed, files), Random(f"questions {seed}")

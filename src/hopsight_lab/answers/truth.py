@@ -90,7 +90,8 @@ class Truth:
         return None
 
     def against_pass(self, asked: Part, since: float, until: float, most_bytes: int) -> str | None:
-        """Of a link or a port. The answer says that packets of more than `most_bytes` were not tested."""
+        """Why a link or a port should not have passed, if so. The answer says that packets of more than `most_bytes`
+        were not tested."""
         own = {asked, *map(part, asked)}
         if any(own & self._down(moment, moment + 1) for moment in self.moments(since, until - 1)):
             return "it was down"
@@ -135,7 +136,7 @@ class Truth:
         return found
 
     def _distances(self, starts: list[str]) -> dict[str, int]:
-        """In order of distance."""
+        """Each switch's distance from the nearest start, in order of distance."""
         distances, queue = dict.fromkeys(starts, 0), [*starts]
         for name in queue:
             for peer in sorted(self._cables[name].keys() - distances.keys()):
@@ -144,7 +145,7 @@ class Truth:
         return distances
 
     def _paths(self, without: set[Part]) -> dict[str, Counter[str]]:
-        """From each switch, how many lead to each top."""
+        """For each switch, how many paths lead to each top."""
         paths: dict[str, Counter[str]] = {}
         for name, depth in self._depth.items():
             paths[name] = Counter([name] * (depth == 0))

@@ -20,7 +20,7 @@ class Api:
         self._turn = 0
 
     def attempt(self, method: str, path: str, body: dict | None = None, **query) -> httpx.Response | None:
-        """None if the node gave no answer, or said to try another."""
+        """Asks one node; None if it gave no answer, or said to try another."""
         self._turn += 1
         well = [url for url in self.urls if time.monotonic() - self._failed_at[url] > SHUN_S] or self.urls
         url = well[self._turn % len(well)]

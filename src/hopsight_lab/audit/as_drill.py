@@ -15,7 +15,8 @@ STARTING_S = 1.0  # no store's process has even loaded by then
 
 
 def strict_record(drill: Path, answers: dict[str, list[dict]], log: list[dict]) -> Record:
-    """Only the ground truth is the drill's. It has no outcomes: a check takes those of the readers that it is about."""
+    """A drill's record of which only the ground truth is the drill's own. It has no outcomes: a check takes those of
+    the readers that it is about."""
     truth, chores = read_record(drill), answers["chores"]
     zero, unread = truth.run.started_at, SeenOutcomes(np.zeros(0, np.uint64), np.zeros(0, int), np.zeros(0))
     again = [row["event"] for row in answers["alerts/again"]]
@@ -49,7 +50,7 @@ def _alert(event: dict, seen_at: float, zero: float) -> Alert:
 
 
 def _reading(row: dict, chores: list[dict], zero: float) -> Reading:
-    """Without the notices that the audit's own chores may cause at any moment. It has its own checks of those."""
+    """A reading without the notices that the audit's own chores may cause, which have checks of their own."""
     body = row["body"]
     changing = (chore["switch"] for chore in chores if chore["do"] in ("toggle_maintenance", "hedge_maintenance"))
     own = {("maintenance", switch) for switch in changing}
@@ -66,7 +67,7 @@ def _reading(row: dict, chores: list[dict], zero: float) -> Reading:
 
 
 def _maintenance(truth: Record, chores: list[dict]) -> list[Episode]:
-    """From when it was confirmed until its end was asked for."""
+    """The chores' maintenance, from when each was confirmed until its end was asked for."""
     found: list[Episode] = []
     for chore in (chore for chore in chores if chore["do"] == "maintain"):
         fields = {"at": max(0, chore["started_at"] - truth.run.started_at), "switch": chore["switch"]}
@@ -87,7 +88,7 @@ def until_it_may_vote(episode: Episode, truth: Record) -> Episode:
 
 
 def _until_restored(episode: Episode, chores: list[dict], zero: float) -> Episode:
-    """In a run with a restore, the stores that were emptied wait for it."""
+    """Lengthens an emptied store's failure until the restore that it waits for."""
     if getattr(episode.spec, "disk", None) != "empty" or not episode.spec.process.startswith("store"):
         return episode
     restored = (chore["ended_at"] - zero for chore in chores if chore["do"] == "restore")

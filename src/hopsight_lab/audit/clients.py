@@ -147,7 +147,7 @@ class Clients:
                     self.spawn(self._ask_whether_it_sees, [self._urls[other]], f"api-{other}")
 
     def _ask_whether_it_sees(self, api: Api, node: str) -> None:
-        """Its own watcher may not ask for another second."""
+        """Asks the other node for coverage at once, since its own watcher may not for another second."""
         asked_at = time.time()
         if (answer := api.attempt("GET", "/coverage")) is not None:
             self.note("coverage", node=node, asked_at=asked_at, body=answer.raise_for_status().json())
@@ -159,7 +159,7 @@ class Clients:
             self.note("switches", asked_at=asked_at, body=body)
 
     def _look_up_probes(self, api: Api) -> None:
-        """Only probes whose outcome a feed has given: the newest, and older ones."""
+        """Looks up probes whose outcome a feed has given: the newest, and older ones."""
         while not self._stop.wait(0.2):
             if self._recent_ids:
                 probe_id = self._recent_ids[self._chance.choice([-1, 0])]

@@ -84,7 +84,7 @@ class Record:
 
     @cached_property
     def losses(self) -> list[tuple[float, float]]:
-        """From when until when the writes were made that no disk kept. Only a run that means to has any."""
+        """The spans in which writes were made that no disk kept. Only a run that means to has any."""
         backups, restores = self.chores("back_up"), self.chores("restore")
         found = [(made["started_at"], used["ended_at"]) for made, used in zip(backups, restores, strict=True)]
         for away in self.events_of("kill"):

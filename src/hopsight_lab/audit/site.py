@@ -29,7 +29,7 @@ class Site:
         self.direct_urls = [f"{scheme}://127.0.0.1:{p['listen'] if isinstance(p, dict) else p}" for p in own]
 
     def ports(self, section: str, *services: str) -> list[int]:
-        """Those that others call, so that a cut holds for the audit too."""
+        """The ports that others call, so that a cut holds for the audit too."""
         given = (node[service] for node in self.config[section].values() for service in services)
         return [port["advertise"] if isinstance(port, dict) else port for port in given]
 

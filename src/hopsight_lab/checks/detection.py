@@ -34,7 +34,7 @@ def every_fault_alerted(record: Record) -> Iterator[str]:
 
 
 def times_to_alert(record: Record) -> list[tuple[Episode[Any], float]]:
-    """For each event that must be alerted, unless a true alert for an earlier one already says as much."""
+    """The wait for each event that must be alerted, unless a true alert for an earlier one already says as much."""
     times = []
     for episode in filter(record.must_alert, record.alertable):
         earlier = record.open_alert(episode.spec.switch, episode.start)
@@ -44,7 +44,7 @@ def times_to_alert(record: Record) -> list[tuple[Episode[Any], float]]:
 
 
 def time_to_alert(record: Record, episode: Episode[Any]) -> float:
-    """Until an alert has the severity that is due; infinite if none ever has."""
+    """The seconds until an alert has the severity that is due; infinite if none ever has."""
     waits = (alert.seen_at - episode.start for alert in record.claims if tells(alert, episode))
     return min((wait for wait in waits if wait >= 0), default=math.inf)
 
@@ -125,7 +125,7 @@ def no_unprobed_all_clear(record: Record) -> Iterator[str]:
 
 
 def _is_only_cause(record: Record, fault: Fault, alert: Alert) -> bool:
-    """And whether it knew of the link, if the fault is on one: a switch's other links can still be shown sound."""
+    """Whether the fault is the alert's only cause, and the alert names its link if it is on one."""
     is_placed = fault.peer is None or {alert.switch, alert.peer} == fault.ends
     return is_placed and causes_of(record, alert) == [fault]
 

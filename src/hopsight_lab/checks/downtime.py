@@ -36,7 +36,7 @@ class Spans:
         return np.searchsorted(starts, times, "right") > np.searchsorted(ends, times, "left")
 
     def joined(self) -> list[tuple[float, float]]:
-        """In order, with those that touch as one."""
+        """The spans in order, with those that touch as one."""
         found: list[tuple[float, float]] = []
         for start, end in sorted(self.pairs):
             if found and start <= found[-1][1]:
@@ -106,7 +106,7 @@ class Outages:
 
 
 class Downtime(Outages):
-    """Those of a run that has been recorded."""
+    """The outages of a run that has been recorded."""
 
     def __init__(self, record: Record) -> None:
         super().__init__(
@@ -116,7 +116,8 @@ class Downtime(Outages):
         self._outage_counts_s = NOTICE_S if record.is_strict else AFTERMATH_S
 
     def at(self, switches: Set[str]) -> Self:
-        """For an event at those: it also has no prober while all of their own fabric's are down."""
+        """The outages for an event at those switches, which also has no prober while all of their own fabric's are
+        down."""
         probers = [prober for own, fabric in self._fabrics if not switches.isdisjoint(fabric) for prober in own]
         return self.of_fabric(probers) if probers and len(self._fabrics) > 1 else self
 

@@ -58,7 +58,7 @@ def _at_other_switches(record: Record, alert: Alert, cause: Cause) -> list[Episo
 
 
 def _on_each_link(episodes: list[Episode[Any]], switch: str, peers: set[str]) -> list[Episode[Any]]:
-    """Those on the switch's links with its peers; none unless each link has one."""
+    """The episodes on the switch's links with its peers; none unless each link has one."""
     found = [[it for it in episodes if it.peer and it.ends == {switch, peer}] for peer in sorted(peers)]
     return [episode for each in found for episode in each] if all(found) else []
 

@@ -29,7 +29,7 @@ def _is_of_fault(record: Record, alert: Alert) -> bool:
 
 
 def pages_for_sound_gear(record: Record) -> list[Alert]:
-    """Those that list two causes, of which the true one is no fault. Each is an exception to promise 2 or 3."""
+    """The pages that list two causes, of which the true one is no fault. Each is an exception to promise 2 or 3."""
     return [alert for alert in record.firing if sound_gear_behind(record, alert) and not _is_of_fault(record, alert)]
 
 

@@ -121,7 +121,7 @@ def _at_its_rate(record: Record, downtime: Downtime, fault: Fault, harmed: int, 
 
 
 def _nics_met(record: Record, fault: Fault) -> float:
-    """Those whose base load a broad fault meets. No reply need come up from a rack while it has firewalls."""
+    """How many NICs' base load a broad fault meets. No reply need come up from a rack while it has firewalls."""
     layout, tier = record.layout, record.layout.tier_of(fault.spec.switch)
     racks = (layout.below(fault.spec.switch) | fault.switches).intersection(layout.tiers["tor"])
     meanwhile = (wall for wall in record.of_kind("host_firewall") if wall.start < fault.end and fault.start < wall.end)
@@ -133,7 +133,7 @@ def _nics_met(record: Record, fault: Fault) -> float:
 
 
 def _share_reached(record: Record, trouble: Episode) -> float:
-    """Of the probes for these hosts meanwhile, those that a fault at their own ToR, or its being off, let through."""
+    """The share of probes for these hosts that a fault at their own ToR, or its being off, let through meanwhile."""
     moments = np.linspace(trouble.start, trouble.end, 100, endpoint=False)
     passed = {tor: np.ones(len(moments)) for tor in trouble.switches}
     for cut in record.faults + record.of_kind("switch_off"):
@@ -143,7 +143,7 @@ def _share_reached(record: Record, trouble: Episode) -> float:
 
 
 def _share_taken(cut: SwitchFault | SwitchOff) -> float:
-    """At most, of the probes to a ToR's hosts, or of their replies."""
+    """The most that it takes of the probes to a ToR's hosts, or of their replies."""
     if isinstance(cut, SwitchOff):
         return 1
     spares_resets = cut.direction == "up" and (cut.kind == "corruption" or cut.min_bytes)
@@ -167,7 +167,7 @@ def _hosts_suffered(record: Record, downtime: Downtime) -> Iterator[str]:
 
 
 def _silent_share(record: Record) -> float:
-    """Of the hosts, in the racks where the most have firewalls."""
+    """The share of hosts with firewalls, in the racks where the most have them."""
     return max((episode.spec.share for episode in record.of_kind("host_firewall")), default=0)
 
 

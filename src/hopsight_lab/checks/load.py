@@ -97,7 +97,7 @@ def _counts_each_second(record: Record) -> bool:
 
 
 def _busiest_second(sent_at: np.ndarray) -> tuple[int, float]:
-    """Its probes, and when it began."""
+    """The probes of the busiest second, and when it began."""
     times = np.sort(sent_at)
     counts = np.searchsorted(times, times + 1) - np.arange(len(times))
     return int(counts.max()), float(times[counts.argmax()])

@@ -77,7 +77,7 @@ def outcomes_true(record: Record) -> Iterator[str]:
 
 
 def _within_promised_shares(record: Record) -> Iterator[str]:
-    """These leave no room for chance, so they take a long run."""
+    """Holds the untrue outcomes to the promised shares. Those leave no room for chance, so they take a long run."""
     wire, said = record.wire, record.said
     prompt, clear = wire.fate == Fate.answered, wire.marked & ~_looks_like_the_host(record)
     by_switch = clear & np.isin(wire.fate, BY_SWITCH)

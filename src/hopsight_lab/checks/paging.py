@@ -13,7 +13,7 @@ MOST_UPDATES = 5  # one each for its severity, kind, part and rate, and one for 
 
 
 def pages_in_maintenance(record: Record) -> Iterator[str]:
-    """Neither a new alert nor a rise to critical, for the switch or for a link to it."""
+    """During maintenance there may be no new alert and no rise to critical, for the switch or for a link to it."""
     rises = [update for said, update in _updates(record) if _rose(said[-1], update)]
     for work in record.of_kind("maintenance"):
         start, end = work.start + record.slack(EDGE_S), work.end - record.slack(EDGE_S)

@@ -50,7 +50,7 @@ def _mistakes(
 
 
 def no_fault_hidden(record: Record) -> Iterator[str]:
-    """For two faults on one switch or link, which may have to share an alert. Its parts and their classes must leave
+    """Checks two faults on one switch or link, which may have to share an alert. Its parts and their classes must leave
     out neither, and all else that it says must be true of one. It may take 10 s to forget a fault that has ended."""
     alone = {fault.index for fault, _ in judged_for_precision(record)}
     for fault in filter(record.must_alert, record.faults):
@@ -139,7 +139,8 @@ def wrong_part(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
 
 
 def _judged(record: Record) -> list[Fault]:
-    """In a strict record, an alert that was not due must be precise too. A run that is cut short may end too soon."""
+    """The faults whose alerts must be precise: in a strict record, also those that were not due. A run that is cut
+    short may end too soon."""
     due = (fault for fault in record.faults if record.is_strict or record.must_alert(fault))
     return [fault for fault in due if narrowed_by(record, fault) <= record.cut_at]
 
@@ -208,7 +209,7 @@ def _wrong_size(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
 
 
 def _wrong_rate(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
-    """On a bundle it lies between one member's own loss and the mean of them all."""
+    """What is wrong with an alert's rate. A bundle's may lie between one member's loss and the mean of them all."""
     least = fault.rate / (1 if fault.member is None else record.scenario.fabric.members(fault.switch, str(fault.peer)))
     if not has_one_rate(fault) or least / RATE_FACTOR <= (alert.loss or 0) <= fault.rate * RATE_FACTOR:
         return None

@@ -22,7 +22,7 @@ def needs_payload(fault: SwitchFault) -> bool:
 
 
 def way_over_link(layout: Layout, fault: SwitchFault) -> str:
-    """Of the packets that a fault with a `peer` meets."""
+    """The direction of the packets that a fault with a `peer` meets."""
     peer = fault.peer or ""
     is_below = layout.tier_of(peer) == "host" or layout.number.get(peer, -1) > layout.number[fault.switch]
     is_below |= layout.are_side_by_side(fault.switch, peer)
@@ -30,8 +30,8 @@ def way_over_link(layout: Layout, fault: SwitchFault) -> str:
 
 
 def needs_missing_loopback(layout: Layout, fault: SwitchFault, can_turn: Set[str]) -> bool:
-    """Only a probe that is turned round below a switch crosses it east-west, or upwards with a payload. The system
-    must say that this is untested, which `untested_is_said` checks."""
+    """Whether no probe can meet the fault. Only a probe that is turned round below a switch crosses it east-west, or
+    upwards with a payload. The system must say that this is untested, which `untested_is_said` checks."""
     goes_up = (way_over_link(layout, fault) if fault.peer else fault.direction) == "up"
     turning_points = layout.below(fault.switch) | ({fault.switch} if goes_up and fault.stage == "egress" else set())
     if fault.peer and fault.peer in layout.number and goes_up and fault.stage == "ingress":

@@ -26,7 +26,7 @@ STARTING_S = 10.0  # chosen: a process may use every core for so long, since it 
 
 
 def shares_of(used: Sequence[float], cores: int) -> list[int]:
-    """For each part, given the cores that it uses. Each further core goes to the part that is then the shortest."""
+    """Each part's cores, given how many it uses. Each further core goes to the part that is then the shortest."""
     shares = [1 for _ in PARTS]
     for _ in range(cores - len(PARTS)):
         shares[max(PARTS, key=lambda part: WEIGHTS[part] * used[part] / (shares[part] + 0.5))] += 1
@@ -44,7 +44,7 @@ def deal(cores: list[int], shares: list[int], processes: list[int]) -> list[list
 
 
 def confine(process: psutil.Process, cores: list[int]) -> None:
-    """With all its threads. It may have just ended."""
+    """Keeps a process and all its threads to those cores. It may have just ended."""
     with suppress(psutil.Error):
         for thread in process.threads():
             with suppress(OSError):
@@ -94,7 +94,8 @@ class CoreSharer:
 
 
 def _stolen_s(cores: list[int]) -> float:
-    """By a virtual machine's host. No process is charged for that time, and none can use it."""
+    """The time that a virtual machine's host has taken from those cores. No process is charged for that time, and none
+    can use it."""
     return float(sum(times.steal for core, times in enumerate(psutil.cpu_times(percpu=True)) if core in cores))
 
 

@@ -20,7 +20,8 @@ _LENGTH, _CURSOR = re.compile(rb"content-length: (\d+)"), re.compile(rb'"cursor"
 
 @contextmanager
 def crowd(address: str, cursor: str, followers: int, never_reading: int) -> Iterator[None]:
-    """In a process of its own. Enters once they have all asked, and raises if a follower was ever turned away."""
+    """Runs the crowd in a process of its own. Enters once they have all asked, and raises if a follower was ever turned
+    away."""
     ours, theirs = multiprocessing.Pipe()
     arguments = (split_address(address), cursor.encode(), followers, never_reading, theirs)
     process = multiprocessing.get_context("spawn").Process(target=_run, args=arguments, daemon=True)

@@ -140,7 +140,7 @@ class _Network:
                 self._calls.remove(call)
 
     async def _may_open(self, call: _Call, accepted: socket.socket) -> bool:
-        """Across a real cut a call would never have opened, so nothing sent on it may arrive later."""
+        """Whether a call may open. Across a real cut it never would have, so nothing sent on it may arrive later."""
         if (suspects := self._cut.copy()) and not call.is_cut:
             self._next_look = self._next_look or self._loop.create_task(self._look())
             await self._next_look

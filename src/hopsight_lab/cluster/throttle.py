@@ -13,7 +13,7 @@ PERIOD_S = 0.025  # far too short for a pause to be noticed as one
 
 @contextmanager
 def throttled(supervisor: Supervisor, command: str, nodes: Collection[str], share: float) -> Iterator[None]:
-    """Those nodes' `command` runs for only that share of the time."""
+    """Lets those nodes' `command` run for only that share of the time."""
     leaders = (psutil.Process(group) for group, node in supervisor.process_groups().items() if node in nodes)
     processes, done = [leader for leader in leaders if command in leader.cmdline()], threading.Event()
 

@@ -77,7 +77,7 @@ class Failures:
             shutil.copytree(self._old_disks / node, disk)
 
     def _store_leader(self) -> str:
-        """While nobody leads, the store that is most likely to."""
+        """The store that leads; or while none does, the one that is most likely to."""
         failed = {node for _, node in +self._active.copy()}
         stores = [name for name in self._cluster.config.stores if name not in failed] or [*self._cluster.config.stores]
         deadline = time.monotonic() + FIND_LEADER_S

@@ -89,7 +89,8 @@ class Machine:
             self._watch_until(self._plan.first_reading_ends_at + linger_s)
 
     def _write_topology(self) -> None:
-        """And builds it once for all of the machine's processes: at a million NICs each would take 1.4 GB to do so."""
+        """Writes the topology, and builds it once for all processes: at a million NICs each would take 1.4 GB to do
+        so."""
         self._config.topology.write_text(topology_as_told(self._plan.scenario).model_dump_json())
         topology_cache.load(self._config)
 

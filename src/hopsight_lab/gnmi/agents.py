@@ -49,7 +49,7 @@ class Leaf(NamedTuple):
     stamp: float  # by its switch's clock
 
     def matches(self, asked: Any) -> bool:
-        """As in gnmic's cache, a list's key must be given, if only as `*`."""
+        """Whether a path covers this leaf. As in gnmic's cache, a list's key must be given, if only as `*`."""
         return len(asked.elem) <= len(self.path) and all(
             element.name == name and (not key or element.key.get(key) in ("*", value))
             for element, (name, key, value) in zip(asked.elem, self.path, strict=False)

@@ -87,7 +87,7 @@ class Night:
             self._add(self.of_cables, 25, 30, kind="cable_cut", switch=self._pair[0], peer=self._host)
 
     def _draw_the_rest(self, machines: list[str]) -> None:
-        """Only one switch lies, since two that agree are believed."""
+        """Draws the other events and the feed's troubles. Only one switch lies, since two that agree are believed."""
         chance, stopped = self._chance, self._stop["switch"]
         routine: list[Event] = [
             {"kind": "host_stall", "rack": chance.choice(self._tors), "delay_ms": [200, 3000]},
@@ -196,7 +196,7 @@ class Night:
 
 
 def _during(events: list[Event], since: float, until: float) -> list[Event]:
-    """Those that are under way throughout."""
+    """The events that are under way throughout."""
     return [event for event in events if event["at"] <= since and until < event["at"] + event["for"]]
 
 

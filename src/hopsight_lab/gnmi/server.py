@@ -22,7 +22,7 @@ ENCODINGS = pb.JSON, pb.JSON_IETF, pb.PROTO
 
 
 class GnmiServer:
-    """It runs in a thread while it is entered. Change `troubles` at any time."""
+    """The server, which runs in a thread while it is entered. Change `troubles` at any time."""
 
     def __init__(
         self,

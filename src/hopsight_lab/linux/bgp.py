@@ -50,7 +50,7 @@ def _configuration(described: TopologyFile, switch: Switch, announced: Iterable[
 
 
 def wait_for_routes(ways: dict[str, dict[str, set[str]]]) -> None:
-    """Until each switch's kernel routes each of those addresses by just those ports."""
+    """Waits until each switch's kernel routes each of those addresses by just those ports."""
     deadline = time.monotonic() + CONVERGED_WITHIN_S
     for switch, routes in ways.items():
         for address, ports in routes.items():

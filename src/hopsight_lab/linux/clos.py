@@ -151,7 +151,7 @@ class LinuxClos:
         shell(name, [line for peer in switch.ports for line in self._port_filters(switch, peer)])
 
     def _settings(self, switch: Switch, *more: str) -> list[str]:
-        """It hashes addresses, protocol and ports, and in IPv6 the flow label too."""
+        """The commands that make a switch hash addresses, protocol and ports, and in IPv6 the flow label too."""
         settings = [*more, "fib_multipath_hash_policy=3", f"fib_multipath_hash_fields={0x37 | 8 * (self.family == 6)}"]
         seed = f"net.ipv4.fib_multipath_hash_seed={self._fabric.number[switch.name] + 1}"  # -e: new in Linux 6.11
         named = " ".join(f"net.ipv{self.family}.{setting}" for setting in settings)
@@ -190,7 +190,7 @@ class LinuxClos:
         return {target: [fabric.names[peer] for peer in peers] for target, peers in ways.items()}
 
     def _ways_to(self, addresses: list[str], name: str) -> dict[str, set[str]]:
-        """For those hosts and probers, except the switch's own."""
+        """A switch's ways to those hosts and probers, except its own."""
         ways, own = self._ways(name), {nic for (switch, _), nic in self._nics.items() if switch == name}
         return {address: {*(ways.get(address) or ways["default"])} for address in addresses if address not in own}
 

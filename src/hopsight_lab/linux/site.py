@@ -93,7 +93,7 @@ class LinuxSite:
         self._running.close()
 
     def send_customer_packets(self, source: str, target: str) -> None:
-        """From one host to another, with each DSCP that marks a probe. No switch may copy them."""
+        """Sends packets from one host to another, with each DSCP that marks a probe. No switch may copy them."""
         discard = self._hosts[target][0], 9
         family, field = (
             ("AF_INET", "IPPROTO_IP, IP_TOS") if self._clos.family == 4 else ("AF_INET6", "IPPROTO_IPV6, IPV6_TCLASS")

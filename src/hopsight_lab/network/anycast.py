@@ -13,7 +13,7 @@ CHECK_EVERY_S, PATIENCE_S = 0.1, 1.0
 
 
 def nearby_analyzers(config: Config) -> set[str]:
-    """Those on the machine of this share of the lab."""
+    """The analyzers on the machine of this share of the lab."""
     own = {split_address(str(prober.gateway))[0] for prober in config.probers.values() if prober.gateway}
     return {name for name, analyzer in config.analyzers.items() if split_address(str(analyzer.health))[0] in own}
 

@@ -16,7 +16,7 @@ CONTROL_BYTES = 64  # a train's stamp, and the size of its packets
 
 
 def with_shared_room(address: str, buffer_bytes: int, slots: int) -> "TrainReceiver | SharedSpool":
-    """As `spool.with_room`, for several workers."""
+    """Opens a port as `spool.with_room` does, for several workers."""
     receivers = share_port(address, buffer_bytes, 1)  # each is read one train at a time
     if len(receivers) > 1:
         return SharedSpool(receivers, slots)
@@ -25,8 +25,8 @@ def with_shared_room(address: str, buffer_bytes: int, slots: int) -> "TrainRecei
 
 
 class SharedSpool(Spool):
-    """For workers that take turns. It leaves in the kernel whatever it does not return, so the next one goes on in
-    order. That takes two system calls for each train, which is too slow for a busy prober."""
+    """A spool for workers that take turns. It leaves in the kernel whatever it does not return, so the next one goes on
+    in order. That takes two system calls for each train, which is too slow for a busy prober."""
 
     def __init__(self, receivers: list[TrainReceiver], slots: int) -> None:
         super().__init__(receivers, slots + 1)  # the last message may be two trains

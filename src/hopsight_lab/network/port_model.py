@@ -50,7 +50,7 @@ class PortModel:
         return found
 
     def rates(self, events: Sequence[Event]) -> dict[tuple[str, Port], float]:
-        """Of `fcs_errors`, `discards` and `pauses`, a second. Only this model knows the kind `pauses`."""
+        """Each port's `fcs_errors`, `discards` and `pauses` a second. Only this model knows the kind `pauses`."""
         found = dict[tuple[str, Port], float]()
         for event in events:
             if event["kind"] == "congestion":

@@ -135,7 +135,8 @@ class RingPorts:
         return by_udp | {name: sender.send for name, sender in by_ring.items()}
 
     def open(self) -> None:
-        """After the fork, so that the nodes' calls end with this process. Only its own user may call."""
+        """Listens for the nodes. Call it after the fork, so that their calls end with this process. Only its own user
+        may call."""
         listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         os.fchmod(listener.fileno(), 0o600)
         with address_in(self._folder, RINGS_SOCKET) as address:

@@ -51,7 +51,7 @@ def zeros(count: int, dtype: npt.DTypeLike, shared: bool = False) -> np.ndarray:
 
 
 def with_upper_nics(fabric: Fabric) -> Fabric:
-    """To the lab, a NIC above the racks is like any other. Its port comes after its switch's others."""
+    """The fabric with the NICs above the racks listed like any other. Its port comes after its switch's others."""
     if not fabric.upper_hosts:
         return fabric
     nics = np.arange(len(fabric.nic_address), len(fabric.target_address))
@@ -247,7 +247,7 @@ def port_ends(fabric: Fabric) -> tuple[np.ndarray, np.ndarray]:
 
 
 def link_rows(nodes: np.ndarray, listed: t.Listed, switches: np.ndarray, neighbours: np.ndarray) -> np.ndarray:
-    """As `link_to`, for many at once."""
+    """What `link_to` gives, for many at once."""
     if len(listed.peers):
         owners = np.repeat(np.arange(len(listed.port_start) - 1), np.diff(listed.port_start))
         return np.searchsorted(owners * len(nodes) + listed.peers, switches.astype(np.int64) * len(nodes) + neighbours)

@@ -35,7 +35,7 @@ class FabricFile(Strict):
 
     @cached_property
     def topology(self) -> TopologyFile:
-        """Its probers take the names of the lab's machines, prober-0 onwards."""
+        """The file's topology, whose probers take the names of the lab's machines, prober-0 onwards."""
         described = self.wiring.model_copy(deep=True) if self.wiring else check_files(self.file, None)[1]
         machines = {name: f"prober-{number}" for number, name in enumerate(described.probers)}
         described.probers = {machines[name]: address for name, address in described.probers.items()}
@@ -67,7 +67,7 @@ class FabricFile(Strict):
 
     @property
     def upper_nics(self) -> int:
-        """Those above the racks. They are numbered after the racks', and get no marked probes."""
+        """How many NICs are above the racks. They are numbered after the racks', and get no marked probes."""
         return len(self._part.upper_nics)
 
     @cached_property
@@ -140,7 +140,7 @@ class FabricFile(Strict):
         return min(Counter(tor for tors in self._racks.values() for tor in tors).values(), default=0)
 
     def egress_copies(self, tier: str) -> int:
-        """Of a probe to a host and its reply, at the switch of that tier which makes the fewest."""
+        """The egress copies of a probe to a host and its reply, at the switch of that tier which makes the fewest."""
         copies = {"none": 0, "edge": int(tier in ("border", "tor")), "all": 2}
         mirrors = (switch.mirror for switch in self._part.clos.switches if self._tiers[switch.name] == tier)
         return min((copies[mirror.egress] for mirror in mirrors if mirror), default=0)

@@ -87,7 +87,7 @@ class SimulatedNode:
         return self.liveness.live(role)
 
     def send(self, role: str, name: str, message: tuple | None) -> None:
-        """Without a message, it is a heartbeat."""
+        """Sends a message, or without one a heartbeat."""
         peer, now = self._roster[role][name], self._agenda.now
         header = self.liveness.header_for(peer.liveness.label, now) if peer is not self else None
         if header:
@@ -142,7 +142,7 @@ class _Call:
 
 
 class SimulatedLedgerClient:
-    """Like the real one, it makes one call at a time, and sends it again until it is answered or GIVE_UP_S is over."""
+    """Makes one call at a time, as the real client does, and resends it until it is answered or GIVE_UP_S is over."""
 
     def __init__(
         self, agenda: Agenda, ledger: MemoryLedger, node: SimulatedNode, random: Random, quorum: Quorum | None = None
@@ -181,7 +181,7 @@ class SimulatedLedgerClient:
         self._answer(call, LedgerUnavailable("no quorum of the ledger answered"))
 
     def _arrive(self, call: _Call) -> None:
-        """This much goes on even if the caller has been killed or paused meanwhile."""
+        """A call reaches the stores, which goes on even if the caller has been killed or paused meanwhile."""
         links, machine, now = self._node.links, self._node.machine, self._agenda.now
         stores = [store for store in self._quorum.up() if links.is_open(machine, store)]
         # A deadline is a lease, which only a ledger that answers can grant.

@@ -25,7 +25,7 @@ class OnCall:
         self.acks: list[tuple[str, int]] = []
 
     def look(self) -> None:
-        """Now, and from then on."""
+        """Acknowledges the new pages, now and at intervals from then on."""
         self._agenda.at(self._agenda.now + LOOKS_EVERY_S, self.look)
         if self._agenda.now < self._quorum.answers_at:
             return

@@ -35,7 +35,7 @@ class Topologies:
         return self._sites[fingerprint].fabric
 
     def at_start(self) -> Versions:
-        """For a node that starts now."""
+        """The versions for a node that starts now."""
         return Versions(self.latest, self._base)
 
     def taking_in(self, node: SimulatedNode, versions: Versions, tick: Tick) -> Tick:

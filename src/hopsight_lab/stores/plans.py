@@ -73,7 +73,7 @@ def pairs() -> list[str]:
 
 
 def triples(how_many: int, first_seed: int) -> list[str]:
-    """All different."""
+    """Draws so many different plans of three failures."""
     drawn: dict[str, None] = {}
     seeds = itertools.count(first_seed)
     while len(drawn) < how_many:
@@ -82,7 +82,7 @@ def triples(how_many: int, first_seed: int) -> list[str]:
 
 
 def _triple(draw: random.Random) -> str:
-    """At most one disk is emptied, since two may wait for the operator by design."""
+    """Draws three failures. At most one disk is emptied, since two may wait for the operator by design."""
     while (hows := draw.choices(HOWS, (3, 1.5, 2, 1, 1), k=3)).count("empty") > 1 or hows[0] not in KILLS:
         pass
     first, second = draw.sample("LFG", 2)

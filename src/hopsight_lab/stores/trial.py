@@ -117,7 +117,7 @@ class _Trial:
         self._who = dict(zip("LFG", order, strict=True))
 
     def _fill(self, key: bytes, value: bytes) -> None:
-        """Before any failure. It is patient, since the machine is busy with other trials."""
+        """Writes a key before any failure. It is patient, since the machine is busy with other trials."""
 
         def is_written() -> bool:
             with contextlib.suppress(CallFailed):

@@ -50,7 +50,7 @@ def goals(groups: Groups) -> Iterator[str]:
 
 
 def failed_checks(groups: Groups) -> Iterator[str]:
-    """With the number of runs in which each failed."""
+    """The checks that failed, with the number of runs in which each did."""
     for title, results in groups.items():
         runs = Counter(check for result in results for check in _checks(result))
         for sort, is_late in (("WRONG", False), ("late or partial", True)):

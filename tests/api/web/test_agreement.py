@@ -74,7 +74,7 @@ def test_a_link_is_found_by_its_name_and_its_form_sends_no_blank_name_or_impossi
         expect(page.get_by_label(wrong)).to_be_focused()
 
 
-def test_its_alerts_stay_while_a_restarted_node_has_yet_to_read_the_ledger(page, desk):
+def test_the_consoles_alerts_stay_while_a_restarted_node_has_yet_to_read_the_ledger(page, desk):
     desk.append("tor-1-5")
     page.goto(f"http://{desk.addresses[0]}")
     expect(page.locator(".legend")).to_contain_text("1 faulty", timeout=60_000)

@@ -46,7 +46,7 @@ def test_a_second_click_does_not_lift_the_next_rule(page, desk):
     expect(page.get_by_text("None: every host is probed.")).to_be_visible(**LONG)
 
 
-def test_not_confirmed_goes_once_the_acknowledgement_shows(page, desk):
+def test_the_words_not_confirmed_go_once_the_acknowledgement_shows(page, desk):
     def answer_is_lost(route):
         route.fetch()
         route.abort()

@@ -92,12 +92,12 @@ def test_a_server_in_a_slow_rack_is_not_clear():
     assert (found.verdict, [event.kind for event in found.events], other.verdict) == ("maybe", ["slow_rack"], "clear")
 
 
-def test_nor_is_one_whose_traffic_can_cross_a_link_that_is_not_probed():
+def test_a_server_whose_traffic_can_cross_a_link_that_is_not_probed_is_not_clear():
     found = page_in(Scene(Path(__file__).parents[2] / "samples" / "two-buildings.yaml"), "a1")
     assert found.verdict == "unknown" and "a-spine1:b-spine1" in found.answer
 
 
-def test_nor_is_one_with_a_port_that_is_not_probed():
+def test_a_server_with_a_port_that_is_not_probed_is_not_clear():
     scene = Scene()
     port = {"unprobed_switches": ["leaf-0-0"], "unprobed_interfaces": ["port 9"], "unprobed_peers": ["host-0-0-0"]}
     scene.fabric = replace(scene.fabric, **port)

@@ -35,7 +35,7 @@ def test_the_list_and_the_metrics_agree_with_coverage(desk_with_a_switch_behind_
 
 
 @pytest.mark.cluster
-def test_so_does_the_page(desk_with_a_switch_behind_a_tor, page):
+def test_the_page_counts_a_left_out_switch_as_coverage_does(desk_with_a_switch_behind_a_tor, page):
     desk = desk_with_a_switch_behind_a_tor
     page.goto(f"http://{desk.addresses[0]}/")
     page.get_by_text(f"{len(desk.fabric)} of {len(desk.fabric) + 1} switches watched and healthy").wait_for()

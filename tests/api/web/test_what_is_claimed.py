@@ -22,7 +22,7 @@ def test_servers_that_may_be_behind_a_part_are_not_shown_as_none(page, desk):
     page.unroute_all(behavior="ignoreErrors")
 
 
-def test_it_has_the_measured_table_and_says_only_where_copies_stop(page, desk):
+def test_an_alerts_page_has_the_measured_table_and_says_only_where_copies_stop(page, desk):
     arms = [Arm(compares="direction", probes="going down", lost=12, of=12_000, verdict="loses")]
     path = ["leaf-0-1", "tor-0-1"]
     lost = Evidence(probe_id=str(2**60), leg="probe", last_seen=path[0], next=path[1], path=path, last_point=0)

@@ -21,7 +21,7 @@ def test_a_lossy_spine_is_named_in_time_and_troubled_hosts_raise_no_alert(tmp_pa
 @pytest.mark.cluster
 @pytest.mark.cores(8)
 @pytest.mark.skipif(bool(OBSTACLE or namespaces.missing(bgp.PROGRAMS)), reason="no Linux Clos with FRR here")
-def test_so_it_is_in_ipv6_routed_by_frr(tmp_path: Path) -> None:
+def test_a_lossy_spine_is_named_in_time_in_ipv6_routed_by_frr(tmp_path: Path) -> None:
     run_and_check(tmp_path / "lab", "--ipv6")
 
 

@@ -63,7 +63,7 @@ def test_the_reset_is_the_one_that_linux_sends(rig, shape):
     assert bytes(at_the_host) == kernel_reply(probe)
 
 
-def test_neither_answers_a_bad_checksum(rig):
+def test_neither_the_lab_nor_linux_answers_a_bad_checksum(rig):
     probe = rig.probe()[:-1] + b"\xff"
     assert rig.send([probe])[0] == []
     assert kernel_reply(probe) == b""

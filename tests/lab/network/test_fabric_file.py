@@ -52,7 +52,7 @@ def file_of(tmp_path):
 
 
 def shortest_paths(rig, start, goal):
-    """By the plainest search. No path leads through a host or the prober."""
+    """The shortest paths, by the plainest search. No path leads through a host or the prober."""
     links = {switch.name: switch.ports for switch in rig.topology.switches}
     links["prober-0"] = [name for name, peers in links.items() if "prober-0" in peers]
     paths = {(start,)}

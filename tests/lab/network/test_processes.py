@@ -197,7 +197,7 @@ def test_the_lab_dies_with_its_parent(rig, outside, tmp_path, still_running):
 
 @pytest.mark.parametrize("workers", [1, 2], ids=["one worker", "two workers"])
 def test_without_privilege_no_probe_is_lost_while_the_workers_wait_for_a_core(outside, tmp_path, monkeypatch, workers):
-    """It would look like the prober's own loss. The burst is three times what one socket is given here."""
+    """Such a loss would look like the prober's own. The burst is three times what one socket is given here."""
     start = TrainReceiver.__init__
     monkeypatch.setattr(
         TrainReceiver, "__init__", lambda own, at, _, *more, **named: start(own, at, 200_000, *more, **named)

@@ -10,7 +10,7 @@ INNER_AT = 20 + 28 + 14  # of the packet in an ERSPAN 3 copy
 
 
 def tor_copies(rig, copies):
-    """As (probe's source port, is egress), in the order of their sequence numbers; replies aside."""
+    """The ToR's copies of probes as (source port, is egress), in the order of their sequence numbers."""
     own = sorted((copy for copy in copies if rig.source(copy) == "tor-0-0"), key=lambda copy: copy[24:28])
     segments = [(IP(copy[INNER_AT:])[TCP], bool(copy[39] & 8)) for copy in own]
     return [(segment.sport, is_egress) for segment, is_egress in segments if segment.flags == "S"]

@@ -34,7 +34,7 @@ def test_a_reply_that_the_lab_itself_delivers_after_a_second_is_late(rig):
 
 
 def test_a_held_reply_meets_the_fabric_as_it_is_when_it_leaves(rig):
-    """It is held for longer than one turn of the timing wheel, too."""
+    """The reply is also held for longer than one turn of the timing wheel."""
     rig.begin(kind="host_stall", host="host-0-0-0", delay_ms=[20_000, 20_000])
     rig.send([rig.probe()])
     rig.begin(kind="loss", switch="tor-0-0", rate=1)

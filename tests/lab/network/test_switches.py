@@ -121,7 +121,7 @@ def test_a_chip_or_a_link_narrows_a_fault(rig, stage):
         rig.network.events.end(index)
 
 
-def test_only_long_packets(rig):
+def test_a_fault_may_take_only_long_packets(rig):
     rig.begin(kind="loss", switch="tor-0-0", rate=1, min_bytes=1000)
     rig.send([rig.probe(payload_bytes=956), rig.probe(payload_bytes=960)])
     assert [fate[0] for fate in rig.fates()] == ["answered", "switch_dropped"]

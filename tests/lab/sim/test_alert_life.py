@@ -149,7 +149,7 @@ def test_a_mended_links_alert_ends_though_its_far_end_has_no_mirror_and_ends_no_
     assert [event.state for _, event in alerts if event.state != "updated"] == ["firing", "resolved"]
 
 
-def test_but_not_while_that_link_still_loses() -> None:
+def test_a_links_alert_does_not_end_while_it_still_loses_though_its_far_end_has_no_mirror() -> None:
     link = {"at": 5, "switch": "spine-0-0", "peer": "leaf-1-0", "rate": 0.05, "direction": "down", "stage": "egress"}
     alerts = told_during(
         50,
@@ -173,7 +173,7 @@ def test_no_all_clear_is_given_while_no_copy_arrives() -> None:
     assert [event.state for _, event in alerts if event.state != "updated"] == ["firing"] * 4
 
 
-def test_nor_for_corruption_that_only_the_switchs_own_copies_showed() -> None:
+def test_no_all_clear_is_given_for_corruption_that_only_a_stopped_mirrors_copies_showed() -> None:
     tors = ("tor-0-0", "tor-0-1", "tor-1-0", "tor-1-1")
     fault = {"at": 0, "kind": "corruption", "rate": 0.2, "direction": "down", "stage": "egress"}
     alerts = told_during(
@@ -209,7 +209,7 @@ def test_small_replies_give_no_all_clear_for_an_uplink_that_loses_large_packets(
     assert [event.state for _, event in alerts if event.state != "updated"] == ["firing"]
 
 
-def test_nor_for_large_packets_on_links_that_are_named_from_their_tors(monkeypatch) -> None:
+def test_small_replies_give_no_all_clear_for_large_packets_on_links_that_are_named_from_their_tors(monkeypatch) -> None:
     """Either end may be the first to prove a link, so here the leaves are held back for the first seconds."""
 
     def check_tors_first(evidence, weighing, now: float):
@@ -225,7 +225,7 @@ def test_nor_for_large_packets_on_links_that_are_named_from_their_tors(monkeypat
     assert said == [("tor-0-1", "firing"), ("tor-1-1", "firing")]
 
 
-def test_but_they_do_for_one_that_lost_replies_too() -> None:
+def test_small_replies_give_an_all_clear_for_an_uplink_that_lost_replies_too() -> None:
     alerts = told_during(45, UPLINK | {"rate": 0.05, "for": 8}, NO_IP_IN_IP)
     assert [event.state for _, event in alerts if event.state != "updated"] == ["firing", "resolved"]
 
@@ -248,7 +248,9 @@ def test_an_uplink_to_a_leaf_that_goes_dark_is_cleared_only_if_mended(fault: dic
 @pytest.mark.parametrize(
     ("lasts", "states"), [({}, ["firing"]), ({"for": 9}, ["firing", "resolved"])], ids=["bad", "mended"]
 )
-def test_so_is_a_black_hole_that_is_named_from_that_leaf(lasts: dict, states: list, monkeypatch) -> None:
+def test_a_black_hole_that_is_named_from_a_leaf_that_goes_dark_is_cleared_only_if_mended(
+    lasts: dict, states: list, monkeypatch
+) -> None:
     """The replies that it loses are then last seen at the ToR, and only those that get through name the leaf. Either
     end may be the first to prove the link, so here the ToR is held back until the leaf stops ending IP-in-IP."""
 

@@ -10,7 +10,7 @@ BACK_AT = 18
 
 
 @pytest.mark.parametrize("switch", ["leaf-0-0", "spine-0-0"])
-def test_it_is_paged_at_once_and_its_neighbours_are_not(switch: str) -> None:
+def test_a_switch_that_comes_back_dead_is_paged_at_once_and_its_neighbours_are_not(switch: str) -> None:
     off = {"at": 1, "for": BACK_AT - 1, "kind": "switch_off", "switch": switch}
     events = [off, {"at": BACK_AT, "kind": "switch_down", "switch": switch}]
     fields = {"seed": 1, "duration": BACK_AT + 4, "fabric": FABRIC, "cluster": {"analyzers": 1}, "events": events}

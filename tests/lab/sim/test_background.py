@@ -26,7 +26,7 @@ def fleet(loss: float, seconds: float, thresholds: Thresholds, quiet_faults: int
 
 
 def test_the_thresholds_fit_the_budget_of_one_false_page_a_month() -> None:
-    """With all of the allowance for marked probes spent on the shortest trials, and a factor of three to spare."""
+    """This holds with all the allowance for marked probes spent on the shortest trials, and a factor of three spare."""
     scenario = load_scenario(DRILLS / "larkfield.yaml")
     site = Site.of(build_fabric(topology_of(scenario)), Promise(), scenario.system_probing, b"test")
     trials = MONTH_S * site.rates.marked / (CLEAR_ODDS / SOUGHT[0])

@@ -30,7 +30,7 @@ def test_a_dead_tor_is_paged_whole(work: str) -> None:
     assert paged(work, DEATH) == {("tor-0-1", None)}
 
 
-def test_or_with_its_last_link_where_no_detour_can_get_to_it() -> None:
+def test_a_dead_tor_is_paged_with_its_last_link_where_no_detour_can_get_to_it() -> None:
     assert paged("leaf off", DEATH) == {("tor-0-1", "leaf-0-1")}
 
 
@@ -43,6 +43,6 @@ def test_a_lossy_last_link_is_paged(work: str) -> None:
     assert paged(work, LINK | {"rate": 0.005}) == {("tor-0-1", "leaf-0-1")}
 
 
-def test_so_it_is_on_the_way_up() -> None:
+def test_a_last_link_that_is_lossy_on_the_way_up_is_paged() -> None:
     up = LINK | {"rate": 0.005, "stage": "ingress", "direction": "up", "eats_mirror": True}
     assert paged("leaf off", up) == {("tor-0-1", "leaf-0-1")}

@@ -18,7 +18,7 @@ def run(duration: float, *events: dict) -> Record:
     return Simulation(Scenario.model_validate(fields | {"events": [*EVENTS, *events]})).run()
 
 
-def test_its_alert_is_not_narrowed_to_the_other_link_nor_resolved_when_that_is_shut() -> None:
+def test_a_tors_alert_is_not_narrowed_to_the_other_link_nor_resolved_when_that_is_shut() -> None:
     record = run(70, {"at": 28, "kind": "link_down", "switch": TOR, "peer": "leaf-0-1"})
     told = [*map(str, record.alerts)]
     assert {(alert.switch, alert.peer) for alert in record.claims} == {(TOR, None)}, f"it was narrowed: {told}"

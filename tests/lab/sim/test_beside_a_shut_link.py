@@ -13,7 +13,7 @@ PODS = range(4)
 
 
 def simulation(seed: int, troubles: list[dict]) -> Simulation:
-    """With one of the `troubles` in each pod."""
+    """A simulation with one of the `troubles` in each pod."""
     events = []
     for pod, trouble in enumerate(troubles):
         link = {"switch": f"tor-{pod}-1", "peer": f"leaf-{pod}-0"}

@@ -45,7 +45,7 @@ def test_a_drained_link_is_not_paged_when_the_same_leafs_link_to_the_partner_die
 
 
 @pytest.mark.parametrize("tors", [2, 3], ids=["the whole pod", "a part of it"])
-def test_when_both_die_no_listed_probe_is_said_to_have_gone_to_the_wrong_one(tors: int) -> None:
+def test_when_both_tors_die_no_listed_probe_is_said_to_have_gone_to_the_wrong_one(tors: int) -> None:
     record = run(8, *({"at": 2, "kind": "switch_down", "switch": tor} for tor in (ONE, OTHER)), tors=tors)
     assert {name for alert in record.alerts for name in (alert.switch, *alert.suspects)} >= {ONE, OTHER}
     assert findings_of(record, [evidence.alert_evidence]).problems == []
@@ -58,7 +58,7 @@ def test_what_a_tor_eats_for_its_hosts_is_not_put_on_a_partner_that_ends_no_ip_i
 
 
 @pytest.mark.parametrize("seed", [1, 3, 4, 6])
-def test_nor_is_it_put_on_that_partner_or_a_leaf_when_their_copies_go_missing(seed: int) -> None:
+def test_what_a_tor_eats_is_not_put_on_its_partner_or_a_leaf_when_their_copies_go_missing(seed: int) -> None:
     refusal = {"at": 3, "kind": "decap_limit", "switch": ONE, "per_second": 0}
     hole = {"at": 2, "kind": "blackhole", "switch": OTHER, "rate": 0.02, "direction": "down", "stage": "egress"}
     mirror = {"at": 1.34, "kind": "mirror_loss", "switch": "leaf-0-1", "rate": 0.4}

@@ -16,7 +16,7 @@ def test_a_busy_host_is_not_called_silent_when_its_prober_dies() -> None:
     assert not [text for reading in record.coverage for text in reading.caveats if "not answering" in text]
 
 
-def test_nor_when_its_one_answer_between_two_stalls_went_to_that_prober() -> None:
+def test_a_busy_host_is_not_called_silent_when_its_one_answer_between_two_stalls_went_to_a_dead_prober() -> None:
     fabric = FABRIC | {"pods": 1, "spines_per_plane": 1, "hosts_per_tor": 60}
     kill = {"at": 2, "for": 6, "kind": "kill", "process": "prober-1"}
     fields = {"seed": 0, "duration": 9, "fabric": fabric, "noise": NOISE, "events": [kill]}
@@ -25,14 +25,14 @@ def test_nor_when_its_one_answer_between_two_stalls_went_to_that_prober() -> Non
 
 
 @pytest.mark.parametrize(("seed", "for_s"), [(3, 6), (44001, 4)])
-def test_nor_when_the_stores_have_had_no_quorum(seed: int, for_s: int) -> None:
+def test_a_busy_host_is_not_called_silent_when_the_stores_have_had_no_quorum(seed: int, for_s: int) -> None:
     fields = {"seed": seed, "duration": 18, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
     pauses = [{"at": 4, "for": for_s, "kind": "pause", "process": store} for store in ("store-1", "store-2")]
     record = Simulation(Scenario.model_validate(fields | {"events": pauses})).run()
     assert not [text for reading in record.coverage for text in reading.caveats if "not answering" in text]
 
 
-def test_nor_when_the_budget_lets_it_be_probed_only_every_few_seconds_but_one_that_is_silent_is() -> None:
+def test_where_hosts_are_probed_only_every_few_seconds_a_silent_one_is_called_so_and_a_busy_one_is_not() -> None:
     fields = {"seed": 4, "duration": 20, "fabric": FABRIC, "cluster": {"analyzers": 1}, "probe_budget": 3}
     down = {"at": 1, "kind": "host_down", "rack": "tor-1-1"}
     off, noise = {"at": 1, "kind": "host_off", "rack": "tor-0-0"}, NOISE | {"busy_hosts": 0.03}

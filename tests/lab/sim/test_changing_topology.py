@@ -276,7 +276,7 @@ def test_the_alert_for_a_link_to_a_dead_prober_outlasts_a_change():
     assert run.localizers["analyzer-0"].counters["deciders_replaced"] == 1 and told == [("border-0", "firing")]
 
 
-def test_so_does_one_that_the_last_release_wrote(monkeypatch):
+def test_the_last_releases_alert_for_a_link_to_a_dead_prober_outlasts_a_change(monkeypatch):
     signed = Events._signature
     monkeypatch.setattr(Events, "_signature", lambda *given: signed(*given) | {"signature_peer": None})
     test_the_alert_for_a_link_to_a_dead_prober_outlasts_a_change()

@@ -45,7 +45,7 @@ EATS = {"at": 0, "kind": "loss", "eats_mirror": True}
         ),
     ],
 )
-def test_it_is_told_once_and_truly(events: list[dict], duration: float, seeds: int) -> None:
+def test_a_fault_is_told_once_and_truly(events: list[dict], duration: float, seeds: int) -> None:
     fields = {"duration": duration, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE, "events": events}
     for seed in range(seeds):
         record = Simulation(Scenario.model_validate(fields | {"seed": seed})).run()

@@ -16,7 +16,7 @@ DOWN, STALL = {"at": 4, "kind": "host_down"}, {"at": 4, "kind": "host_stall", "d
 
 
 def resolved_switches(erspan: int) -> list[str]:
-    """Of six faults, only that of tor-1-2 ends."""
+    """The switches whose alerts resolve. Of six faults, only that of tor-1-2 ends."""
     events = [
         LOSS | {"switch": "tor-0-0"},
         DOWN | {"rack": "tor-0-0"},
@@ -38,11 +38,11 @@ def resolved_switches(erspan: int) -> list[str]:
 
 
 @pytest.mark.parametrize("erspan", [1, 3])
-def test_its_alert_stays_open(erspan: int) -> None:
+def test_a_tors_alert_stays_open_while_its_hosts_stall(erspan: int) -> None:
     assert resolved_switches(erspan) == ["tor-1-2"]
 
 
-def test_it_stays_open_though_the_topology_wrongly_says_that_copies_are_numbered(
+def test_a_tors_alert_stays_open_though_the_topology_wrongly_says_that_copies_are_numbered(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     def with_erspan_1(scenario: Scenario, fabric: Fabric, origin: float) -> Network:

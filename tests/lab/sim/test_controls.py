@@ -117,7 +117,8 @@ def test_a_pause_stops_every_probe_and_raises_nothing(run: Callable[..., Run]) -
 
 @pytest.mark.parametrize("kind", ["cut", "kill", "pause"])
 def test_a_prober_that_never_hears_of_the_pause_stops_too(run: Callable[..., Run], kind: str) -> None:
-    """It is cut off from all but the network that it probes, or dead, or asleep; and it comes back during the pause."""
+    """The prober is cut off from all but the network that it probes, or dead, or asleep; and it returns in the
+    pause."""
     peers = {"peers": "[as]*"} if kind == "cut" else {}
     done = run(8, {1.125: PAUSE}, {"at": 1, "for": 4, "kind": kind, "process": "prober-0"} | peers)
     assert done.count(0, 1) and done.times().max() < 1.125 + IN_EFFECT_S

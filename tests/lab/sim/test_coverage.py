@@ -33,7 +33,7 @@ def test_after_a_long_gap_healthy_is_earned_again_in_3_to_9_s(gap: list[dict]) -
 
 
 def test_a_mirror_that_was_sound_and_loses_most_copies_is_doubted_within_four_seconds() -> None:
-    """That is three seconds of counts, and one for the probes to be judged."""
+    """The limit is three seconds of counts, and one for the probes to be judged."""
     healthy = healthy_seconds(14, {"at": 6, "kind": "mirror_loss", "switch": TOR, "rate": 0.95})
     assert 5 in healthy and not healthy & set(range(10, 15))
 

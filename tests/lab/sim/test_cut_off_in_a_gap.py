@@ -43,13 +43,13 @@ def test_a_tor_that_began_to_eat_all_for_its_hosts_is_paged(gap: list[dict]) -> 
     assert paged_by(record, BACK_AT + PROMISE_S) == [alert.switch for alert in record.firing] == [TOR]
 
 
-def test_so_it_is_after_a_second_gap_that_came_before_the_page() -> None:
+def test_a_tor_that_eats_all_for_its_hosts_is_paged_after_a_second_gap_that_came_before_the_page() -> None:
     record = run(EATS_ALL, *no_quorum(), *no_quorum(BACK_AT + 2), duration=40)
     assert not paged_by(record, 2 * BACK_AT)
     assert paged_by(record, 2 * BACK_AT + PROMISE_S) == [TOR]
 
 
-def test_so_it_is_if_every_localizer_was_restarted() -> None:
+def test_a_tor_that_eats_all_for_its_hosts_is_paged_if_every_localizer_was_restarted() -> None:
     record = run(EATS_ALL, {"at": 4, "for": 2, "kind": "kill", "process": "analyzer-0"}, duration=20)
     assert paged_by(record, 20) == [TOR]
 
@@ -71,7 +71,7 @@ def test_the_tor_of_a_rack_that_fell_silent_by_itself_is_not_paged(events: list[
     assert not run(*events, *no_quorum()).alerts
 
 
-def test_nor_is_one_whose_rack_was_never_reached() -> None:
+def test_the_tor_of_a_rack_that_was_never_reached_is_not_paged() -> None:
     """The fault gives the same copies as a rack to which no route leads yet, which the lab does not have."""
     scenario = scenario_of(EATS_ALL, *no_quorum())
     scenario.events[0] = scenario.events[0].model_copy(update={"at": -WARM_UP_S})

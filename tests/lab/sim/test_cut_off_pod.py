@@ -55,13 +55,13 @@ def test_no_leaf_is_paged_for_the_mtu_of_all_its_tors() -> None:
     assert_notices(record, 12, 18, TORS, "no ToR of its pod gets any large packets")
 
 
-def test_nor_for_a_class_that_they_all_drop() -> None:
+def test_no_leaf_is_paged_for_a_class_that_all_its_tors_drop() -> None:
     record = run(18, *each(TORS, WITH_COPIES | {"queue": "storage"}), seed=9200001, classes=["default", "storage"])
     assert not record.claims
     assert_notices(record, 12, 18, TORS, "no ToR of its pod gets any packets of one class")
 
 
-def test_nor_for_the_mtu_of_one_class() -> None:
+def test_no_leaf_is_paged_for_the_mtu_of_one_class_at_all_its_tors() -> None:
     record = run(
         19, *each(TORS, WITH_COPIES | MTU | {"queue": "storage"}), seed=9200005, classes=["default", "storage"]
     )
@@ -112,7 +112,7 @@ def test_one_leaf_with_that_mtu_is_paged() -> None:
     assert {alert.switch for alert in record.claims} == {LEAVES[0]}
 
 
-def test_and_so_is_the_one_tor_that_does_not_come_back_with_its_pod() -> None:
+def test_the_one_tor_that_does_not_come_back_with_its_pod_is_paged() -> None:
     record = run(12, DEAD_TOR, *each(TORS[1:], {"at": 2, "for": 4, "kind": "switch_down"}))
     claims = [alert for alert in record.claims if alert.seen_at < 11]
     assert [(alert.switch, alert.kind) for alert in claims if not alert.is_of_group] == [(TORS[0], "down")]
@@ -127,6 +127,6 @@ def test_a_tor_that_dies_while_all_of_its_pod_drop_large_packets_is_paged() -> N
     assert [alert.switch for alert in record.firing if alert.seen_at < 16] == [TORS[0]]
 
 
-def test_their_tors_are_not_called_out_of_service() -> None:
+def test_tors_below_leaves_that_drop_everything_are_not_called_unreachable() -> None:
     record = run(14, *each(LEAVES, ALL_GOING_DOWN | {"at": 4, "stage": "egress", "eats_mirror": True}), seed=9200003)
     assert "unreachable" not in {kind for reading in record.coverage for kind, _ in reading.notices}

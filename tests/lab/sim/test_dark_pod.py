@@ -52,7 +52,7 @@ def test_the_pod_gets_one_true_page(events: list[dict], causes_paged) -> None:
 
 
 @pytest.mark.parametrize("switches", [TORS, LEAVES], ids=["ToRs", "leaves"])
-def test_it_gets_none_if_they_are_only_switched_off(switches: list[str]) -> None:
+def test_a_pod_gets_no_page_if_its_switches_are_only_switched_off(switches: list[str]) -> None:
     assert not run(*({"at": 5, "kind": "switch_off", "switch": switch} for switch in switches)).alerts
 
 

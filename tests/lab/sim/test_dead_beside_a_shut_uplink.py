@@ -23,7 +23,7 @@ CASES = {
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_it_is_paged_itself_and_not_as_a_black_hole_or_just_a_link(case: str) -> None:
+def test_a_dead_tor_is_paged_itself_and_not_as_a_black_hole_or_just_a_link(case: str) -> None:
     seed, fabric, analyzers, shut_at, death, kill = CASES[case]
     events = [{"at": shut_at, "kind": "link_down", "switch": TOR, "peer": "leaf-0-0"}]
     events += [death | {"kind": "switch_down", "switch": TOR}, kill | {"kind": "kill", "process": "analyzer-0"}]

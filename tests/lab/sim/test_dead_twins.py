@@ -27,7 +27,7 @@ def run(first: str, second: str, seed: int, *others: dict) -> Record:
         pytest.param("switch_down", "switch_off", 1, WORK | {"at": 3.5}, id="work begins on the dead one"),
     ],
 )
-def test_with_one_in_maintenance_they_share_one_true_page(first, second, seed, work, causes_paged) -> None:
+def test_twins_of_which_one_is_in_maintenance_share_one_true_page(first, second, seed, work, causes_paged) -> None:
     record = run(first, second, seed, work)
     assert causes_paged(record) == [{("fault", "spine-0-0", "spine-0-1")}]
 
@@ -37,14 +37,15 @@ def test_one_that_only_goes_off_with_it_is_not() -> None:
 
 
 @pytest.mark.parametrize("seed", [2, 8300001])
-def test_if_both_die_both_are_paged_within_three_seconds(seed: int) -> None:
+def test_twins_that_both_die_are_both_paged_within_three_seconds(seed: int) -> None:
     record = run("switch_down", "switch_down", seed)
     assert {alert.switch for alert in record.firing if alert.seen_at < 5.5} == {"spine-0-0", "spine-0-1"}
     assert not findings_of(record).false_alerts
 
 
 def at_the_top(kind: str, later_s: float) -> tuple[set[str], set[str]]:
-    """As border-1 dies, or that much later, border-0 does that. Gives those that are paged, and those in doubt."""
+    """As border-1 dies, or `later_s` after that, border-0 has the event `kind`. Gives those that are paged, and those
+    in doubt."""
     stops = [
         {"at": 2.5, "kind": "switch_down", "switch": "border-1"},
         {"at": 2.5 + later_s, "kind": kind, "switch": "border-0"},

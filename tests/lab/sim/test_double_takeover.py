@@ -7,7 +7,7 @@ FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane":
 
 
 def test_the_third_localizer_does_not_begin_from_nothing():
-    """Nor do the two that come back replace it with their own empty evidence."""
+    """The two localizers that come back do not replace it with their own empty evidence either."""
     failures = [{"kind": "kill", "process": f"analyzer-{number}", "at": 9, "for": 6} for number in (0, 1)]
     fields = {"duration": 20, "fabric": FABRIC, "cluster": {"analyzers": 3}, "events": failures}
     readings = Simulation(Scenario.model_validate(fields)).run(until=20).coverage

@@ -53,7 +53,7 @@ def test_a_page_for_lost_replies_alone_lists_a_queue_with_wred(seconds: int) -> 
         assert "WRED" in alert.either.causes[-1].text and not alert.congestion_ruled_out
 
 
-def test_it_does_not_once_loopbacks_are_lost_there_too() -> None:
+def test_a_page_lists_no_queue_once_loopbacks_are_lost_there_too() -> None:
     fault = FAULT | {"switch": "tor-0-1", "direction": "up", "stage": "egress"}
     simulation = Simulation(Scenario(duration=8, fabric=SHAPE, events=[fault]))
     simulation.run(until=8)

@@ -50,7 +50,7 @@ def test_quiet_loss_at_an_empty_racks_tor_is_paged() -> None:
     assert {(alert.switch, alert.severity) for alert in record.claims} == {("leaf5", "critical")}
 
 
-def test_and_so_it_is_behind_policed_mirrors() -> None:
+def test_quiet_loss_at_an_empty_racks_tor_is_paged_behind_policed_mirrors() -> None:
     mirrors = {"at": 0, "kind": "mirror_limit", "switch": "*", "per_second": 5000, "burst": 200}
     record = run_on("empty-rack", 12, mirrors, {"at": 2, "kind": "loss", "switch": "leaf5", "rate": 0.002})
     assert {alert.switch for alert in record.claims} == {"leaf5"} and record.claims[-1].severity == "critical"

@@ -14,7 +14,9 @@ FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane":
 
 @pytest.mark.truth.with_args(with_events({"at": 2, "kind": "flaky", "process": "analyzer-0"}))
 @pytest.mark.parametrize(("owner", "step"), [(Trials, "_weigh"), (Alerting, "_tell")], ids=["weighing", "wording"])
-def test_it_holds_no_other_page_and_pages_as_blind(monkeypatch: pytest.MonkeyPatch, owner: type, step: str) -> None:
+def test_a_trial_that_keeps_failing_holds_no_other_page_and_pages_as_blind(
+    monkeypatch: pytest.MonkeyPatch, owner: type, step: str
+) -> None:
     faults = {"tor-1-1": {"at": 2, "rate": 0.05}, "tor-0-1": {"at": 4, "rate": 0.001}}
     events = [{"kind": "loss", "switch": switch, "direction": "down"} | fault for switch, fault in faults.items()]
     fields = {"seed": 5, "duration": 14, "fabric": FABRIC, "probing": {"headroom": 1}, "events": events}

@@ -75,27 +75,27 @@ def test_a_fault_is_not_cleared_for_a_spell_that_fell_in_a_loss_of_quorum(flaps:
     assert all(at > 50 for at in resolved_at) if flaps else resolved_at[0] <= 5 + RESOLVE_S
 
 
-def test_nor_by_a_standby_that_takes_over_after_that():
+def test_a_standby_does_not_clear_a_fault_for_a_spell_that_fell_in_a_loss_of_quorum():
     loss = LOSS | {"at": 2, "rate": 0.02, "every": 22, "active": 3}
     failures = fail("kill", "store-0", 23, 6), fail("kill", "store-1", 23, 6), fail("kill", "analyzer-0", 39, 4)
     record = run(50, loss, *failures, analyzers=2)
     assert all(alert.seen_at > 50 for alert in record.alerts if alert.state == "resolved")
 
 
-def test_nor_for_a_spell_that_fell_in_a_restart_of_the_only_localizer():
+def test_a_fault_is_not_cleared_for_a_spell_that_fell_in_a_restart_of_the_only_localizer():
     loss = LOSS | {"at": 2, "rate": 0.02, "every": 22, "active": 3}
     record = run(50, loss, fail("kill", "analyzer-0", 23, 4))
     assert all(alert.seen_at > 50 for alert in record.alerts if alert.state == "resolved")
 
 
-def test_nor_by_one_that_comes_back_later_and_takes_the_lead():
+def test_a_localizer_that_comes_back_later_and_takes_the_lead_does_not_clear_a_fault_for_a_missed_spell():
     loss = LOSS | {"at": 2, "rate": 0.02, "every": 22, "active": 3}
     record = run(50, loss, fail("kill", "analyzer-0", 23, 11), fail("kill", "analyzer-1", 23, 4), analyzers=2)
     assert all(alert.seen_at > 50 for alert in record.alerts if alert.state == "resolved")
 
 
 @pytest.mark.parametrize("paused", [["store-0", "store-1"], ["analyzer-0"]], ids=["stores", "analyzer"])
-def test_nor_for_a_spell_that_fell_in_a_gap_of_two_seconds(paused: list[str]):
+def test_a_fault_is_not_cleared_for_a_spell_that_fell_in_a_gap_of_two_seconds(paused: list[str]):
     loss = LOSS | {"at": 2, "rate": 0.02, "every": 22, "active": 1}
     record = run(40, loss, *(fail("pause", process, 23.2, 2) for process in paused))
     assert all(alert.seen_at > 40 for alert in record.alerts if alert.state == "resolved")
@@ -113,7 +113,7 @@ def test_a_black_hole_is_still_called_one_after_a_restart():
     assert {alert.kind for alert in alerts if alert.seen_at > 12} <= {"blackhole"}
 
 
-def test_but_not_if_it_has_turned_into_other_loss_meanwhile():
+def test_a_black_hole_that_turned_into_other_loss_during_a_restart_is_no_longer_called_one():
     fault = {"switch": "leaf-1-0", "rate": 0.003, "direction": "up"}
     hole, loss = fault | {"at": 1, "for": 12, "kind": "blackhole"}, fault | {"at": 13, "kind": "loss"}
     fields = {"duration": 30, "fabric": FABRIC, "cluster": {"analyzers": 1}}

@@ -28,7 +28,7 @@ def flapping(cause: str) -> Record:
 
 
 @pytest.mark.parametrize("cause", CAUSES)
-def test_it_does_not_read_healthy_between_its_spells(cause: str) -> None:
+def test_a_flapping_tor_does_not_read_healthy_between_its_spells(cause: str) -> None:
     readings = [reading for reading in flapping(cause).coverage if 6 < reading.seen_at < 22]
     assert all(TOR in reading.partial | reading.faulty for reading in readings)
     assert readings[-1].partial <= {TOR}
@@ -39,7 +39,9 @@ def test_nobody_is_paged_for_the_rack() -> None:
 
 
 @pytest.mark.parametrize(("racks_each", "spell_s"), [(3, 0.2), (3, 0.3), (1, 1)])
-def test_nor_if_its_spells_are_short_or_its_prober_has_no_other_rack(racks_each: int, spell_s: float) -> None:
+def test_a_flapping_tor_is_not_healthy_if_its_spells_are_short_or_its_prober_has_no_other_rack(
+    racks_each: int, spell_s: float
+) -> None:
     events = [{"at": at + 0.2, "for": spell_s} | CAUSES["tor"] | {"switch": "tor-0-0"} for at in range(2, 15, 4)]
     fields = {"seed": 1, "duration": 16, "cluster": {"analyzers": 1}, "noise": NOISE, "events": events}
     fields["fabric"] = FABRIC | {"erspan": 1, "tors_per_pod": racks_each}

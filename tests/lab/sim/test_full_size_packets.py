@@ -35,7 +35,7 @@ def run(*events: dict, seed: int = 1, until: float = math.inf) -> Record:
         pytest.param(AT_BORDER, id="a border"),
     ],
 )
-def test_it_is_paged_in_time(fault: dict) -> None:
+def test_loss_of_only_full_size_packets_is_paged_in_time(fault: dict) -> None:
     checks = [*NOTHING_FALSE, detection.alerts_in_time, precision.alerts_precise, precision.alert_details_true]
     assert_none(problems_in(run(GIANTS | fault), checks))
 
@@ -48,12 +48,12 @@ def test_it_is_paged_in_time(fault: dict) -> None:
         pytest.param(TO_TOR | {"rate": 0.3}, id="many on a link to a ToR"),
     ],
 )
-def test_so_is_such_loss_just_above_a_tor(fault: dict) -> None:
+def test_loss_of_only_full_size_packets_just_above_a_tor_is_paged_in_time(fault: dict) -> None:
     checks = [*NOTHING_FALSE, detection.alerts_in_time, precision.alerts_precise, precision.alert_details_true]
     assert_none(problems_in(run(GIANTS | fault), checks))
 
 
-def test_neither_of_two_such_spines_reads_healthy() -> None:
+def test_neither_of_two_spines_that_drop_full_size_packets_reads_healthy() -> None:
     assert_none(problems_in(run(GIANTS, GIANTS | {"switch": "spine-1-1"}), NOTHING_FALSE))
 
 
@@ -62,7 +62,9 @@ def test_a_spine_whose_mirror_cannot_copy_them_is_not_named_for_anothers_loss() 
 
 
 @pytest.mark.parametrize("at", [3, 4])
-def test_nor_for_that_of_anothers_link_which_is_paged_in_time(at: int) -> None:
+def test_a_spine_that_cannot_copy_full_size_packets_is_not_named_for_anothers_link_which_is_paged_in_time(
+    at: int,
+) -> None:
     record = run(GIANTS | {"at": at, "peer": "border-0"}, {"at": 0, "kind": "mirror_mtu", "switch": "spine-1-1"})
     assert_none(problems_in(record, [*NOTHING_FALSE, detection.alerts_in_time]))
 
@@ -71,7 +73,7 @@ def test_a_border_that_drops_them_all_does_not_read_healthy() -> None:
     assert_none(problems_in(run(GIANTS | AT_BORDER), NOTHING_FALSE))
 
 
-def test_nor_does_a_spine_that_drops_the_least_that_is_due() -> None:
+def test_a_spine_that_drops_the_least_that_is_due_does_not_read_healthy() -> None:
     for seed in range(1, 5):
         assert_none(problems_in(run(GIANTS | {"rate": 0.001}, seed=seed, until=17), [coverage.overdue_never_healthy]))
 

@@ -41,7 +41,7 @@ def run(events: list[dict], duration: float, **fields: object) -> Record:
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_it_is_paged(case: str) -> None:
+def test_a_fault_that_is_hard_to_place_is_paged(case: str) -> None:
     [(_, seconds)] = times_to_alert(run(CASES[case], CASES[case][-1].get("at", 1) + 6))
     assert seconds < 6
 
@@ -82,7 +82,7 @@ def test_a_black_hole_for_replies_is_paged_at_a_tor_that_ends_no_ip_in_ip() -> N
     assert seconds < 5
 
 
-def test_but_that_tor_is_not_paged_for_one_at_the_far_end_of_an_uplink() -> None:
+def test_a_tor_that_ends_no_ip_in_ip_is_not_paged_for_a_black_hole_at_the_far_end_of_an_uplink() -> None:
     hole = {"kind": "blackhole", "switch": "leaf-0-1", "peer": "tor-0-1", "direction": "up", "eats_mirror": True}
     record = run([NO_DECAP | {"switch": "tor-0-1"}, hole | {"rate": 0.1}], 5)
     assert all("leaf-0-1" in (alert.switch, alert.peer) for alert in record.claims)

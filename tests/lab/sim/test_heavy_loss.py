@@ -86,7 +86,7 @@ def test_a_dead_spine_is_paged_where_packets_are_sprayed_and_no_switch_ends_ip_i
 
 
 @pytest.mark.parametrize("seed", [84400203, 84400207])
-def test_its_alert_lists_no_loopback_that_a_border_refused(seed: int) -> None:
+def test_a_dead_spines_alert_lists_no_loopback_that_a_border_refused(seed: int) -> None:
     dead = {"at": 6, "kind": "switch_down", "switch": "spine-1-1"}
     assert pages({"spines_per_plane": 2}, NO_IP_IN_IP, SPRAYING, dead, duration=17, seed=seed) == ["spine-1-1"]
 

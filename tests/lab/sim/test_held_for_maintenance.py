@@ -32,7 +32,7 @@ def paged(*events: dict) -> list[str]:
         pytest.param({"kind": "switch_down", "switch": SPINE}, [NO_IP_IN_IP], id="a spine dies without IP-in-IP"),
     ],
 )
-def test_it_is_paged_when_its_maintenance_ends(fault: dict, gear: list[dict]) -> None:
+def test_a_switch_that_broke_in_maintenance_is_paged_when_that_ends(fault: dict, gear: list[dict]) -> None:
     work = {"at": 2, "for": WORK_ENDS_AT - 2, "kind": "maintenance", "switch": fault["switch"]}
     assert paged(*gear, work, fault | {"at": BREAKS_AT}, RESTART) == [fault["switch"]]
 
@@ -55,12 +55,12 @@ def test_a_tor_is_not_paged_for_what_all_its_leaves_drop_in_their_maintenance() 
     assert not paged_during_work(leaves, *(loss | {"switch": leaf} for leaf in leaves))
 
 
-def test_nor_is_one_without_ip_in_ip_whose_other_uplink_is_shut() -> None:
+def test_a_tor_without_ip_in_ip_whose_other_uplink_is_shut_is_not_paged_for_a_leaf_in_maintenance() -> None:
     shut = {"at": 0, "kind": "link_down", "switch": "leaf-0-1", "peer": TOR}
     loss = {"at": 8, "kind": "loss", "switch": "leaf-0-0", "peer": TOR, "rate": 0.02, "eats_mirror": True}
     assert not paged_during_work(["leaf-0-0"], NO_IP_IN_IP | {"switch": TOR}, shut, loss)
 
 
-def test_but_it_is_for_its_own_loss_while_one_leaf_is_in_service() -> None:
+def test_a_tor_is_paged_for_its_own_loss_while_one_leaf_is_in_service() -> None:
     loss = {"at": 3, "kind": "loss", "switch": TOR, "rate": 0.02, "direction": "up", "stage": "egress"}
     assert paged_during_work(["leaf-0-0"], loss) == [TOR]

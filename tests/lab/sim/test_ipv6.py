@@ -97,7 +97,7 @@ def test_pods_of_one_family_beside_a_pod_of_both_are_healthy():
     assert not findings_of(record).problems and not not_healthy_at_the_end(record)
 
 
-def test_so_few_losses_from_above_as_a_sound_switch_has_do_not_hold_back_a_page_for_east_west():
+def test_a_sound_switchs_few_losses_from_above_do_not_hold_back_a_page_for_east_west():
     east_west = LOSS | {"rate": 1, "family": 6, "direction": "across"}
     above = LOSS | {"switch": "spine-1-0", "rate": 0.002, "direction": "down", "stage": "egress", "expect": "either"}
     assert "leaf-0-1" in last_said(simulate(east_west, above))

@@ -29,7 +29,8 @@ def test_a_spine_that_corrupts_all_that_goes_up_is_paged() -> None:
 
 
 def test_bit_errors_that_take_every_large_packet_keep_one_kind() -> None:
-    """Both are true of them. Their rate reads high or low by the sizes that the trial last sent."""
+    """Both loss and corruption are true of bit errors. Their rate reads high or low by the sizes that the trial last
+    sent."""
     fault = {"kind": "loss", "switch": "border-0", "stage": "egress", "rate": 1, "per_bytes": 1500}
     assert len([*groupby(kinds_told("border-0", fault, borders=4))]) <= 2
 

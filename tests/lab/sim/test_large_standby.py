@@ -13,7 +13,7 @@ PAGED_BEFORE, BEING_TRIED = "tor-1-0", "tor-1-1"
 
 
 @pytest.mark.parametrize(("kind", "most_s"), [("kill", 0.25), ("pause", 0.75), ("cut", 0.75)])
-def test_it_takes_over_within_a_second_and_pages_each_fault_once(monkeypatch, kind: str, most_s: float) -> None:
+def test_a_standby_takes_over_within_a_second_and_pages_each_fault_once(monkeypatch, kind: str, most_s: float) -> None:
     monkeypatch.setattr(Site, "batching", 2)
     fault = {"kind": "loss", "rate": 0.001, "direction": "down"}
     events = [fault | {"switch": PAGED_BEFORE, "at": 2}, fault | {"switch": BEING_TRIED, "at": FAILS_AT - 0.6}]

@@ -7,7 +7,7 @@ FABRIC = {"pods": 1, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane":
 OUTAGES = {"kind": "loss", "rate": 0.025, "burst_ms": 5, "direction": "down", "stage": "egress", "eats_mirror": True}
 
 
-def test_it_is_paged() -> None:
+def test_a_tor_with_short_outages_towards_its_hosts_is_paged() -> None:
     fields = {"duration": 8, "fabric": FABRIC, "cluster": {"analyzers": 1}}
     record = Simulation(Scenario.model_validate(fields | {"events": [OUTAGES | {"at": 0, "switch": "tor-0-1"}]})).run()
     assert [alert.switch for alert in record.firing] == ["tor-0-1"]

@@ -47,11 +47,11 @@ def paged(duration: int, *events: dict) -> list[str]:
         pytest.param(12, [*REBOOT, RESTART], id="in a reboot, under a new localizer"),
     ],
 )
-def test_it_is_paged_if_it_dies(dies_at: int, events: list[dict]) -> None:
+def test_the_last_tor_of_a_pod_is_paged_if_it_dies(dies_at: int, events: list[dict]) -> None:
     assert paged(25, EXCLUDED, *events, event(dies_at, "switch_down", TOR)) == [TOR]
 
 
-def test_it_is_paged_if_it_dies_below_a_dead_leaf() -> None:
+def test_the_last_tor_of_a_pod_is_paged_if_it_dies_below_a_dead_leaf() -> None:
     assert paged(21, EXCLUDED, event(1, "switch_down", LEAF), event(10, "switch_down", TOR)) == [LEAF, TOR]
 
 
@@ -72,7 +72,7 @@ def test_a_sound_one_is_not(events: list[dict]) -> None:
     assert paged(25, EXCLUDED, *events) == []
 
 
-def test_nor_is_one_that_is_switched_off_beside_a_dead_one() -> None:
+def test_a_tor_that_is_switched_off_beside_a_dead_one_is_not_paged() -> None:
     assert paged(22, event(1, "switch_down", OTHER_TOR), event(8, "switch_off", TOR)) == [OTHER_TOR]
 
 
@@ -90,7 +90,7 @@ def test_a_dead_one_is_paged_without_any_ip_in_ip_though_no_proof_comes() -> Non
 
 
 @pytest.mark.parametrize("pods", [4, 2])
-def test_so_is_its_pods_only_one(pods: int, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_pods_only_tor_is_paged_when_it_dies_without_any_ip_in_ip(pods: int, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setitem(FABRIC, "pods", pods)
     assert paged(20, EXCLUDED, NO_IP_IN_IP | {"switch": "*"}, event(8, "switch_down", TOR)) == [TOR]
 

@@ -52,7 +52,7 @@ def test_a_tor_that_still_forwards_is_not_paged(events: list[dict]) -> None:
 
 
 @STILL_FORWARDS
-def test_not_even_if_it_answers_no_ping(events: list[dict]) -> None:
+def test_a_tor_that_still_forwards_is_not_paged_even_if_it_answers_no_ping(events: list[dict]) -> None:
     assert not [str(alert) for alert in run(14, *events, UNANSWERING).firing]
 
 

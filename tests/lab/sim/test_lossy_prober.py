@@ -19,7 +19,7 @@ def seconds_stood_down(record: Record) -> list[float]:
     return [reading.seen_at for reading in record.coverage if any(STOOD_DOWN in text for text in reading.caveats)]
 
 
-def test_it_stands_down_in_a_fleet_of_several_cells_and_takes_its_racks_back_once_it_is_mended() -> None:
+def test_a_lossy_prober_stands_down_in_a_fleet_of_several_cells_and_takes_its_racks_back_once_mended() -> None:
     fault = {"at": 3, "for": 10, "kind": "loss", "switch": "tor-0-5", "rate": 0.001, "direction": "up"}
     record = run(14, LOSSY | {"for": 8}, fault, probing={"cell_size": 1})
     assert not findings_of(record).problems
@@ -27,12 +27,12 @@ def test_it_stands_down_in_a_fleet_of_several_cells_and_takes_its_racks_back_onc
     assert {*range(4, 9)} <= {*seconds} and max(seconds) < 22
 
 
-def test_it_stands_down_among_a_few_racks_too() -> None:
+def test_a_lossy_prober_stands_down_among_a_few_racks_too() -> None:
     record = run(6, LOSSY, fabric=FABRIC | {"tors_per_pod": 2})
     assert not findings_of(record).problems and 5 in seconds_stood_down(record)
 
 
-def test_it_takes_all_the_racks_when_the_only_sound_prober_dies() -> None:
+def test_a_lossy_prober_takes_all_the_racks_when_the_only_sound_one_dies() -> None:
     kill = {"at": 5, "kind": "kill", "process": "prober-1"}
     faults = [{"at": 5, "kind": "loss", "switch": tor, "rate": 0.02, "within": 5} for tor in ("tor-0-5", "tor-1-5")]
     record = run(11, LOSSY, kill, *faults)

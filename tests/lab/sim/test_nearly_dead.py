@@ -18,7 +18,7 @@ def run(duration: float, *events: dict) -> Record:
 
 
 @pytest.mark.parametrize("rate", [0.99, 0.9995])
-def test_it_is_paged_at_once(rate: float) -> None:
+def test_a_nearly_dead_tor_is_paged_at_once(rate: float) -> None:
     sprayed = {"at": 0, "kind": "rebalance", "switch": "*", "every_ms": 0}
     findings = findings_of(run(4, sprayed, {"kind": "loss", "switch": TOR, "rate": rate, "stage": "egress"}))
     assert findings.timings[0].seconds < 3 and not findings.false_alerts

@@ -76,7 +76,7 @@ def test_a_dead_link_to_a_spine_is_alerted_there_too() -> None:
 
 
 @pytest.mark.parametrize("ways", [1, 2])
-def test_and_so_is_one_from_a_top_switch_whether_it_is_dead_one_way_or_both(ways: int) -> None:
+def test_a_link_from_a_top_switch_is_alerted_whether_it_is_dead_one_way_or_both(ways: int) -> None:
     ends, loss = ["border-0", "spine-0-0"], {"at": 3, "kind": "loss", "rate": 1, "stage": "egress"}
     events = [GEAR[0] | {"switch": "*"}, *(loss | {"switch": ends[way], "peer": ends[1 - way]} for way in range(ways))]
     fabric = FABRIC | {"leaves_per_pod": 2, "spines_per_plane": 2}

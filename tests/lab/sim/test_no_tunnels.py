@@ -25,7 +25,7 @@ def run(seconds: float, *events: dict, gear: dict = NO_IP_IN_IP, until_paged: bo
 
 
 def loopbacks_by_second(record: Record) -> np.ndarray:
-    """Of those in the record, which has all that a switch dropped and a sample of the others."""
+    """The loopbacks of each second in the record, which has all that a switch dropped and a sample of the others."""
     return np.bincount(record.wire.sent_at[record.wire.nic == NULL].clip(0).astype(int))
 
 
@@ -47,7 +47,7 @@ def test_every_switch_reads_partial_and_what_is_untested_is_said(sound: Record) 
     assert ("decap_limited", "border-0") in last.notices
 
 
-def test_so_it_is_after_a_prober_restarts() -> None:
+def test_every_switch_reads_partial_and_what_is_untested_is_said_after_a_prober_restarts() -> None:
     record = run(21, {"at": 6, "for": 1, "kind": "kill", "process": "prober-1"})
     assert record.coverage[-1].partial == {*record.layout.switches}
     assert ("decap_limited", "border-0") in record.coverage[-1].notices

@@ -37,7 +37,7 @@ def test_a_switch_that_forwards_without_copies_or_ip_in_ip_is_not_handed_on_as_o
     assert not any(("unreachable", "spine-0-0") in reading.notices for reading in record.coverage)
 
 
-def test_nor_is_a_top_switch_whose_mirror_stops_before_its_twins_has_been_measured() -> None:
+def test_a_top_switch_whose_mirror_stops_before_its_twins_was_measured_is_not_handed_on_as_off() -> None:
     events = [{"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}]
     events += [{"at": 2, "for": 1, "kind": "kill", "process": "analyzer-0"}]
     events += [{"at": 5, "kind": "mirror_off", "switch": "border-1"}]

@@ -27,7 +27,7 @@ def paged(record: Record) -> set[str]:
 
 
 @pytest.mark.parametrize("at", [pytest.param(5, id="dead before"), pytest.param(8.5, id="dies in the gap")])
-def test_it_is_still_known_to_be_off_and_only_its_twin_is_paged(at: float) -> None:
+def test_after_a_restart_a_switch_is_still_known_to_be_off_and_only_its_twin_is_paged(at: float) -> None:
     record = run(GOES_OFF, dies(TWIN, at), RESTART)
     assert paged(record) == {TWIN}
     assert all(("unreachable", OFF) in reading.notices for reading in record.coverage[13:17])
@@ -39,7 +39,7 @@ def test_one_that_comes_back_dead_in_the_gap_is_paged(others: list[str]) -> None
     assert paged(record) == {OFF, *others}
 
 
-def test_so_is_one_that_comes_back_dead_beside_its_dead_twin_while_it_is_watched() -> None:
+def test_a_switch_that_comes_back_dead_beside_its_dead_twin_while_it_is_watched_is_paged() -> None:
     assert paged(run(GOES_OFF | {"for": 6}, dies(OFF, 6), dies(TWIN, 3))) == {OFF, TWIN}
 
 
@@ -52,11 +52,11 @@ def test_where_one_goes_off_and_the_other_dies_within_the_gap_they_share_one_tru
 IN_WORK = {"at": 0, "kind": "maintenance", "switch": OFF}
 
 
-def test_it_is_known_to_be_off_though_it_is_in_maintenance_and_its_twin_that_dies_in_the_gap_is_paged() -> None:
+def test_a_switch_in_maintenance_is_known_to_be_off_and_its_twin_that_dies_in_the_gap_is_paged() -> None:
     assert paged(run(IN_WORK, GOES_OFF, dies(TWIN, 8.5), RESTART)) == {TWIN}
 
 
-def test_it_is_still_known_to_be_off_if_its_maintenance_ends_in_the_gap() -> None:
+def test_a_switch_is_still_known_to_be_off_if_its_maintenance_ends_in_the_gap() -> None:
     record = run(IN_WORK | {"for": 8.5}, GOES_OFF, dies(TWIN, 5), RESTART)
     assert paged(record) == {TWIN}
     assert all(("unreachable", OFF) in reading.notices for reading in record.coverage[13:17])

@@ -55,7 +55,7 @@ def test_a_chip_that_carries_a_leafs_only_uplink_is_paged_in_time_behind_policed
             assert_none(problems_in(record, [detection.alerts_in_time]))
 
 
-def test_that_chip_is_not_told_as_one_of_its_links() -> None:
+def test_a_chip_that_carries_a_leafs_only_uplink_is_not_told_as_one_of_its_links() -> None:
     with every_fleet_is_large():
         for record in runs(BAD_CHIP, [*range(65400018, 65400037), *range(65400007, 65400018)], until=13):
             assert not [str(alert) for alert in record.claims if alert.peer and not alert.either], "it names a link"

@@ -36,7 +36,7 @@ def test_once_a_bundle_is_known_to_be_shut_every_switch_is_healthy_again() -> No
 
 
 def test_a_dead_link_beside_a_wide_bundle_is_not_taken_for_a_shut_one(tmp_path: Path) -> None:
-    """It carries a ninth of its ToR's traffic, and not a half."""
+    """The link carries a ninth of its ToR's traffic, and not a half."""
     described = yaml.safe_load(BUNDLED.read_text())
     ports = {switch["name"]: switch["ports"] for switch in described["switches"]}
     ports["spine1"] += ["leaf1"] * 6
@@ -55,7 +55,8 @@ def test_replies_that_the_only_prober_drops_are_put_on_no_switch(seed: int, rate
 
 @pytest.mark.parametrize("rate", [0.001, 0.05])
 def test_a_top_switch_that_loses_on_its_way_to_the_only_prober_is_named(tmp_path: Path, rate: float) -> None:
-    """It has no egress copies, as the importers propose. The prober loses nothing by way of the other top switch."""
+    """The top switch has no egress copies, as the importers propose. The prober loses nothing by way of the other top
+    switch."""
     (file := tmp_path / "plain.yaml").write_text(PLAIN.read_text().replace("egress: edge", "egress: none"))
     record = run(file, {"kind": "loss", "switch": "spine1", "direction": "up", "stage": "egress", "rate": rate}, 14)
     assert last_reading(record).faulty == {alert.switch for alert in record.firing} == {"spine1"}

@@ -35,7 +35,7 @@ def simulation_of(*events: dict) -> Simulation:
 
 
 def restore(simulation: Simulation, saved: list[AlertEvent], watch: Callable[[float, Picture], None]) -> None:
-    """To a backup from before any switch was watched. A later one would keep them in view."""
+    """Restores a backup from before any switch was watched. A later one would keep them in view."""
 
     def restore_or_watch(at: float, picture: Picture) -> None:
         if 4 <= at < 5:  # it leaves no view
@@ -59,7 +59,7 @@ def test_the_alert_of_a_switch_that_has_been_left_out_since_does_not_page_anew()
     ("fault", "warned"), [(DIES, ["spine-1-0"]), (CUTS_OFF | {"eats_mirror": True}, [])], ids=["warned", "cut off"]
 )
 def test_a_lost_page_is_kept_while_its_fault_is_out_of_view(fault: dict, warned: list[str], monkeypatch) -> None:
-    """Those of two mended switches are not, though the backup has a warning for one."""
+    """The pages of two mended switches are not kept, though the backup has a warning for one."""
     simulation, saved, kept = simulation_of(fault), [*map(warning, [*warned, "spine-0-0"])], list[set[str]]()
     tracker = SimpleNamespace(loss=LostWrites(text="restored"))
     notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)

@@ -39,7 +39,7 @@ class TroubledWire(SimulatedWire):
 
 
 class SmallMtu(TroubledWire):
-    """On one of two uplinks."""
+    """One of the prober's two uplinks has a small MTU."""
 
     def refuses(self, trains: np.ndarray, on_uplink: np.ndarray) -> np.ndarray:
         return on_uplink & (trains["size"] > 1450)
@@ -55,7 +55,7 @@ class SmallMtu(TroubledWire):
 
 
 class FullQueue(SmallMtu):
-    """That uplink has room for only the first part of what is sent at each moment."""
+    """One uplink has room for only the first part of what is sent at each moment."""
 
     def refuses(self, trains: np.ndarray, on_uplink: np.ndarray) -> np.ndarray:
         queued = np.cumsum(trains["size"] * on_uplink)
@@ -89,7 +89,7 @@ class LongFullSocket(FullSocket):
 
 
 class EverFullSocket(TroubledWire):
-    """It drops something in every tick, though here none of the replies."""
+    """A socket that drops something in every tick, though here none of the replies."""
 
     def overflows(self) -> int:
         return int(1000 * self.now()) * self.is_troubled()

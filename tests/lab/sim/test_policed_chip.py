@@ -7,7 +7,7 @@ FABRIC = {"pods": 4, "tors_per_pod": 1, "leaves_per_pod": 2, "spines_per_plane":
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800]}
 
 
-def test_its_alert_goes_on_naming_the_chip() -> None:
+def test_an_alert_goes_on_naming_the_chip_once_its_switch_polices_ip_in_ip() -> None:
     events = [
         {"at": 1, "kind": "loss", "switch": "spine-0-1", "chip": 1, "rate": 0.05},
         {"at": 6, "kind": "decap_limit", "switch": "spine-0-1", "per_second": 1000},

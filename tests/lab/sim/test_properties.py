@@ -33,7 +33,7 @@ CONDITIONS = {
 def run(
     fault: dict, rate: float, seed: int, seconds: int, *conditions: dict, until: float = math.inf
 ) -> tuple[Findings, set[str]]:
-    """Also returns the switches that were named for a fault."""
+    """A run's findings, and the switches that were named for a fault."""
     events = [*({"at": 0} | condition for condition in conditions), {"at": 2, "kind": "loss", "rate": rate} | fault]
     fields = {"fabric": FABRIC, "cluster": {"analyzers": 1 + len(conditions)}, "noise": NOISE, "events": events}
     record = Simulation(Scenario.model_validate({"duration": 2 + seconds, "seed": seed} | fields)).run(until=until)

@@ -73,6 +73,6 @@ def test_one_that_the_localizer_knows_was_resolved_is_resolved_again_at_once() -
     assert after_s < 2
 
 
-def test_and_if_its_fault_has_come_back_that_is_a_new_alert() -> None:
+def test_a_fault_that_has_come_back_after_a_restored_alert_was_resolved_is_a_new_alert() -> None:
     told = restore("tor-0-1", 14, loss_at("tor-0-1"), knew=True)
     assert [event.state for after_s, event in told.events if after_s < 10][:2] == ["resolved", "firing"]

@@ -70,7 +70,7 @@ def test_a_localizer_that_saw_it_end_puts_the_warning_of_congestion_back() -> No
     assert (set(stood), latest[TOR].severity) == ({"congestion"}, "warning")
 
 
-def test_and_a_later_fault_does_not_inherit_its_acknowledgement() -> None:
+def test_a_later_fault_does_not_inherit_a_restored_alerts_acknowledgement() -> None:
     simulation, fired = simulation_of(FAULTS["of replies"]), alert_for("quiet")
     latest = simulation.ledger._latest
     latest[TOR] = fired.model_copy(update={"seq": 3, "state": "resolved", "at": fired.at + 1e-6})

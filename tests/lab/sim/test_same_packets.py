@@ -177,7 +177,8 @@ def test_a_leafs_loss_on_its_way_down_and_that_of_its_only_uplink() -> None:
 
 
 def test_a_tor_that_eats_all_in_short_outages_and_one_whose_hosts_drop_all_while_its_mirror_is_off() -> None:
-    """Without IP-in-IP. With it, loopbacks that pass in those moments are copied in the first case alone."""
+    """No switch ends IP-in-IP here. With it, loopbacks that pass in those moments are copied in the first case
+    alone."""
     refusal = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
     spells = [{"at": 1 + turn / 4, "for": 0.02} for turn in range(15)]
     eats = {"kind": "loss", "switch": TOR, "rate": 1, "direction": "down", "eats_mirror": True}
@@ -270,6 +271,6 @@ def test_loss_at_a_switch_that_the_topology_lacks_and_on_its_neighbours_links_to
 
 
 def test_egress_copies_do_tell_a_tor_from_its_host() -> None:
-    """So the digest shows a difference where there is one."""
+    """This shows that the digest tells a difference where there is one."""
     first, second, _ = UNCOVERED["the way to a host"]
     assert heard(3, *in_spells(first))[0] != heard(3, *in_spells(second))[0]

@@ -11,7 +11,7 @@ from hopsight_lab.sweep.large_fleet import every_fleet_is_large
 
 
 def assert_holds(check: Check, scenario: Scenario, seconds: float) -> None:
-    """In the scenario's first seconds."""
+    """Runs the check on the scenario's first seconds."""
     scenario.duration, scenario.events = seconds, [event for event in scenario.events if event.at < seconds]
     assert_none(problems_in(Simulation(scenario).run(), [check]))
 

@@ -29,15 +29,15 @@ def test_a_dead_tor_below_a_dead_spine_is_not_put_on_one_link() -> None:
     assert set(peers_named(run(5, *DEATHS), "tor-0-1")) == {None}
 
 
-def test_it_is_paged_too_if_that_was_the_leafs_only_spine() -> None:
+def test_a_dead_tor_is_paged_below_its_leafs_only_spine_which_is_dead_too() -> None:
     assert peers_named(run(5, *DEATHS, spines_per_plane=1), "tor-0-1")
 
 
-def test_and_not_for_one_link_then_either() -> None:
+def test_a_dead_tor_below_its_leafs_only_and_dead_spine_is_not_put_on_one_link() -> None:
     assert peers_named(run(5, *DEATHS, spines_per_plane=1), "tor-0-1")[-1] is None
 
 
-def test_but_it_is_if_only_that_link_is_dead() -> None:
+def test_a_tors_dead_link_below_a_dead_spine_is_named_as_a_link() -> None:
     link = {"at": 2, "kind": "loss", "rate": 1, "switch": "leaf-0-1", "peer": "tor-0-1", "stage": "egress"}
     record = run(7, DEATHS[0], link, spines_per_plane=1)
     assert set(peers_named(record, "tor-0-1")) == {"leaf-0-1"}
@@ -101,7 +101,7 @@ def test_no_leaf_is_named_for_the_replies_that_a_tor_without_a_mirror_drops(dead
     assert not [problem for problem in findings_of(record).problems if problem.check == "alert_evidence"]
 
 
-def test_that_tor_gets_a_notice(dead_uplink_without_a_mirror: Record) -> None:
+def test_a_tor_without_a_mirror_that_drops_replies_gets_a_notice(dead_uplink_without_a_mirror: Record) -> None:
     assert any(("unobserved_loss", "tor-0-1") in each.notices for each in dead_uplink_without_a_mirror.coverage)
 
 
@@ -124,25 +124,25 @@ def test_a_leaf_does_not_read_healthy_while_it_drops_what_an_alerted_tor_sends_e
     assert all("leaf-0-0" in reading.not_healthy for reading in readings), "the leaf read healthy"
 
 
-def test_it_is_paged_for_far_less_if_the_tor_loses_only_at_its_hosts() -> None:
+def test_a_leaf_is_paged_for_far_less_east_west_loss_if_the_alerted_tor_loses_only_at_its_hosts() -> None:
     tor = {"at": 0, "kind": "loss", "switch": "tor-0-1", "rate": 0.02, "direction": "down", "stage": "egress"}
     leaf = {"at": 8, "kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.003, "direction": "across"}
     assert peers_named(run(18, tor, leaf), "leaf-0-0")[-1:] == ["tor-0-1"]
 
 
-def test_and_for_far_more_if_the_tor_loses_loopbacks_too() -> None:
+def test_a_leaf_is_paged_for_far_more_east_west_loss_if_the_alerted_tor_loses_loopbacks_too() -> None:
     tor = {"at": 0, "kind": "loss", "switch": "tor-0-1", "rate": 0.002}
     leaf = {"at": 8, "kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.2, "direction": "across"}
     assert peers_named(run(18, tor, leaf), "leaf-0-0")[-1:] == ["tor-0-1"]
 
 
-def test_nor_does_it_read_healthy_if_both_lose_about_as_much() -> None:
+def test_a_leaf_does_not_read_healthy_if_it_and_the_alerted_tor_lose_about_as_much() -> None:
     tor = {"at": 0, "kind": "loss", "switch": "tor-0-1", "rate": 0.02}
     leaf = {"at": 8, "kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.05, "direction": "across"}
     assert all("leaf-0-0" in it.not_healthy for it in run(21, tor, leaf, until=21).coverage if 18 < it.seen_at <= 21)
 
 
-def test_nor_if_it_loses_far_less() -> None:
+def test_a_leaf_does_not_read_healthy_if_it_loses_far_less_than_the_alerted_tor() -> None:
     tor = {"at": 0, "kind": "loss", "switch": "tor-0-1", "rate": 0.4}
     leaf = {"at": 3, "kind": "loss", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.003, "direction": "across"}
     readings = [reading for reading in run(19, tor, leaf).coverage if 13 < reading.seen_at <= 19]

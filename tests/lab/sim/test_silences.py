@@ -23,7 +23,7 @@ def test_garbage_does_not_keep_a_prober_waiting_for_replies_that_were_lost() -> 
 
 @pytest.mark.parametrize("seed", range(2))
 def test_a_tor_that_passes_nothing_to_its_hosts_is_not_healthy_and_gets_a_notice(seed: int) -> None:
-    """It looks just like a rack whose hosts are all off, which may raise no alert."""
+    """Such a ToR looks just like a rack whose hosts are all off, which may raise no alert."""
     total = {"at": 1, "kind": "loss", "switch": "tor-1-1", "rate": 1, "direction": "down", "stage": "egress"}
     record = run(total, seed=seed)
     during = [reading for reading in record.coverage if 6 <= reading.seen_at <= 9]

@@ -27,7 +27,8 @@ def simulate(scenario: Scenario) -> Findings:
 
 
 def states_of(record: Record) -> list[tuple[str, str]]:
-    """Less the updates of an alert that is open. One for any other switch would be listed."""
+    """The alerts' switches and states, less the updates of an alert that is open. One for any other switch would be
+    listed."""
     fired = {alert.switch for alert in record.firing}
     return [(a.switch, a.state) for a in record.alerts if a.state != "updated" or a.switch not in fired]
 
@@ -175,7 +176,7 @@ def test_a_second_bad_link_of_a_switch_is_alerted_while_the_first_is_open() -> N
     assert not simulate(scenario_of(*events, duration=14, leaves_per_pod=3)).problems
 
 
-def test_so_it_is_where_the_first_was_named_from_their_common_end() -> None:
+def test_a_second_bad_link_is_alerted_where_the_first_was_named_from_their_common_end() -> None:
     link = {"kind": "loss", "peer": "leaf-1-0", "rate": 0.05, "eats_mirror": True}
     events = link | {"at": 0, "switch": "tor-1-0"}, link | {"at": 4, "switch": "tor-1-2"}
     record = Simulation(scenario_of(*events, duration=14, leaves_per_pod=3).model_copy(update={"seed": 2})).run()

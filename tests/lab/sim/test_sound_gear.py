@@ -28,7 +28,7 @@ def dark(tor: str) -> list[dict]:
 
 
 def pings_per_second(record: Record) -> float:
-    """Under `UNANSWERING`. No other probe without a NIC is dropped by its addressee."""
+    """The rate of pings, in a run with `UNANSWERING`. No other probe without a NIC is dropped by its addressee."""
     wire = record.wire
     times = wire.sent_at[(wire.nic < 0) & (wire.fate == Fate.host_dropped)]
     return len(times) * record.sample / (times.max() - times.min()) if len(times) else 0
@@ -40,11 +40,11 @@ def test_a_tor_that_answers_is_not_paged_and_not_healthy() -> None:
     assert all(TOR in reading.unobserved for reading in record.coverage if reading.seen_at >= 9)
 
 
-def test_nor_is_a_whole_pod_of_them() -> None:
+def test_a_whole_pod_of_dark_tors_that_answer_is_not_paged() -> None:
     assert not simulated(16, NO_IP_IN_IP, *dark("tor-0-*"))[1].firing
 
 
-def test_nor_one_in_a_fabric_of_several_cells() -> None:
+def test_a_dark_tor_that_answers_is_not_paged_in_a_fabric_of_several_cells() -> None:
     fields = {"fabric": FABRIC | {"pods": 3}, "probing": {"cell_size": 8}}
     simulation, record = simulated(14, NO_IP_IN_IP, *dark("tor-2-1"), **fields)
     assert len(simulation.site.cells) > 1
@@ -76,8 +76,9 @@ def test_the_page_for_a_rack_that_is_off_below_a_tor_that_drops_before_it_copies
 
 
 @pytest.mark.parametrize("rate", [0.4, 0.5])
-def test_so_is_the_page_for_a_spine_that_goes_off_just_as_its_twin_begins_to_drop_its_share(rate: float) -> None:
-    """Its share is a half. The counts may show that less is lost, and the sound spine is then not paged at all."""
+def test_the_page_is_true_for_a_spine_that_goes_off_just_as_its_twin_begins_to_drop_its_share(rate: float) -> None:
+    """The twin's share is a half. The counts may show that less is lost, and the sound spine is then not paged at
+    all."""
     loss = {"at": 3, "kind": "blackhole", "switch": TWIN, "rate": rate, "eats_mirror": True}
     simulation, record = simulated(10, NO_IP_IN_IP, {"at": 3, "kind": "switch_off", "switch": SPINE}, loss)
     words = [describe_fault(alert) for _, alert in simulation.ledger.alerts[:1]]
@@ -100,7 +101,7 @@ def test_no_loss_is_claimed_for_a_tor_where_a_dead_member_in_each_of_its_bundles
 
 @pytest.mark.parametrize("rate", [0.1, 0.4])
 def test_a_queue_that_drops_everything_while_it_is_full_is_never_said_to_be_ruled_out(rate: float) -> None:
-    """Its packets are those of outages, which must page. Either way it is that switch that drops them."""
+    """Such a queue's packets are those of outages, which must page. Either way it is that switch that drops them."""
     queue = {"at": 1, "kind": "congestion", "switch": TOR, "direction": "up", "rate": rate, "drop": 1}
     alerts = [alert for _, alert in simulated(5, queue)[0].ledger.alerts]
     assert {(alert.switch, alert.congestion_ruled_out) for alert in alerts} == {(TOR, False)}

@@ -89,7 +89,8 @@ def test_a_switch_that_goes_off_in_the_moment_that_its_twin_dies_shares_one_true
 
 
 def stop_at_once(first: str, spines: int, seed: int, duration: float = 8) -> tuple[set[str], set[str]]:
-    """As spine-0-1 dies, spine-0-0 does that. Gives the switches that are paged alone, and those paged as a group."""
+    """As spine-0-1 dies, spine-0-0 has the event `first`. Gives the switches that are paged alone, and those paged as a
+    group."""
     fabric = FABRIC | {"pods": 2, "tors_per_pod": 3, "spines_per_plane": spines, "hosts_per_tor": 10}
     events = [
         {"at": 2.5, "kind": first, "switch": "spine-0-0"},
@@ -109,11 +110,11 @@ def test_where_nothing_shows_which_is_off_both_get_a_notice_and_neither_is_paged
     assert stop_at_once("switch_off", spines, seed) == (set(), {"spine-0-0", "spine-0-1"})
 
 
-def test_but_twins_that_die_together_are_not_let_off_so() -> None:
+def test_twins_that_die_together_are_not_taken_to_be_off() -> None:
     assert any(stop_at_once("switch_down", 2, seed)[0] for seed in (1, 2))
 
 
-def test_and_both_of_them_are_paged() -> None:
+def test_twins_that_die_together_are_both_paged() -> None:
     for seed in range(1, 5):
         assert stop_at_once("switch_down", 3, seed, duration=12.5)[0] == {"spine-0-0", "spine-0-1"}
 
@@ -127,7 +128,7 @@ def test_egress_copies_tell_which_of_the_two_it_was(off: str, dead: str, monkeyp
 
 
 def is_only_top_switch_named(loss: dict) -> bool:
-    """In a fabric with one prober."""
+    """Whether that loss is alerted in a fabric with one prober."""
     events, cluster = [{"at": 1, "direction": "down", "rate": 0.01} | loss], {"analyzers": 1, "probers": 1}
     fields = {"duration": 12, "seed": 1, "fabric": FABRIC | {"borders": 1}, "cluster": cluster, "events": events}
     return bool(Simulation(Scenario.model_validate(fields)).run().alerts)
@@ -160,7 +161,7 @@ def test_egress_copies_tell_racks_that_are_off_in_a_fabric_of_two_levels(event, 
 
 
 @pytest.mark.parametrize("kind", ["switch_off", "switch_down"])
-def test_without_them_the_page_says_that_the_tor_is_dead_or_off(kind: str, causes_paged) -> None:
+def test_without_egress_copies_the_page_says_that_the_tor_is_dead_or_off(kind: str, causes_paged) -> None:
     record = run(4, {"at": 1, "kind": kind, "switch": "tor-0-1"}, levels=2)
     assert causes_paged(record) == [
         {("fault", "tor-0-1"), ("switched_off", "tor-0-1"), ("link", "tor-0-1", "border-0", "border-1")}
@@ -185,7 +186,8 @@ def test_a_leaf_whose_mirror_stops_just_as_its_last_spine_dies_is_not_named() ->
 
 
 def test_no_leaf_is_named_for_a_dead_borders_losses_just_after_the_spines_mirrors_mend() -> None:
-    """They do so as the scenario ends. Until then the replies that the border took were last seen at the leaves."""
+    """The mirrors mend as the scenario ends. Until then the replies that the border took were last seen at the
+    leaves."""
     events = [
         {"at": 0, "kind": "mirror_limit", "switch": "spine-*", "per_second": 3000, "burst": 1},
         {"at": 1, "kind": "switch_off", "switch": "border-0"},

@@ -45,19 +45,21 @@ def test_a_sound_one_is_not_paged_if_its_hosts_go_off_as_its_mirror_gets_worse(m
 
 
 @WORSE_MIRRORS
-def test_not_even_if_it_answers_no_ping(mirror: dict) -> None:
+def test_a_sound_tor_whose_hosts_go_off_as_its_mirror_gets_worse_is_not_paged_even_if_it_answers_no_ping(
+    mirror: dict,
+) -> None:
     events = {"at": 3, "kind": "host_off", "rack": TOR}, mirror | {"at": 3, "switch": TOR}
     unanswering = NO_IP_IN_IP | {"kind": "processor_limit"}
     assert pages({}, NO_IP_IN_IP, unanswering, *events, noise=STRAGGLERS, duration=14) == []
 
 
-def test_nor_if_its_mirror_then_both_lags_and_loses_most_copies() -> None:
+def test_a_sound_tor_is_not_paged_if_its_hosts_go_down_as_its_mirror_lags_and_loses_most_copies() -> None:
     mirror = {"kind": "mirror_delay", "delay_ms": [2000, 3000]}, {"kind": "mirror_loss", "rate": 0.9}
     events = {"at": 5, "kind": "host_down", "rack": TOR}, *(each | {"at": 5, "switch": TOR} for each in mirror)
     assert pages({}, NO_IP_IN_IP, *events, noise=LATE_COPIES, cluster=ONE_ANALYZER, duration=20) == []
 
 
-def test_nor_if_its_hosts_go_down_as_it_begins_to_end_one_loopback_a_second() -> None:
+def test_a_sound_tor_is_not_paged_if_its_hosts_go_down_as_it_begins_to_end_one_loopback_a_second() -> None:
     policer = {"at": 5, "kind": "decap_limit", "switch": "tor-0-0", "per_second": 1}
     down, fabric = {"at": 5, "kind": "host_down", "rack": "tor-0-0"}, WIDER | {"hosts_per_tor": 12}
     assert pages(fabric, policer, down, noise=LATE_COPIES, cluster=ONE_ANALYZER, duration=15) == []

@@ -25,5 +25,5 @@ def test_without_ip_in_ip_a_tor_that_dies_while_the_localizer_restarts_is_paged(
     assert causes_paged(record) == [{("fault", TOR), ("hosts_and_mirror", TOR), ("link", TOR, "leaf-0-0", "leaf-0-1")}]
 
 
-def test_but_not_one_whose_mirror_stops_after_its_rack_went_off() -> None:
+def test_a_tor_whose_mirror_stops_after_its_rack_went_off_is_not_paged() -> None:
     assert not run(8, NO_IP_IN_IP, {"at": 0, "kind": "host_off", "rack": TOR}, stops(TOR, "mirror_off", 3.5)).alerts

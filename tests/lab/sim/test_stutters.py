@@ -39,7 +39,7 @@ def test_tors_whose_copies_a_stuttering_analyzer_has_no_room_for_are_alerted_in_
     assert_in_time(*REPLIES_LOST, *gaps)
 
 
-def test_and_so_they_are_on_other_seeds() -> None:
+def test_tors_with_gaps_in_their_copies_are_alerted_in_time_on_other_seeds() -> None:
     gaps = [{"at": at, "for": 0.8, "kind": "mirror_off", "switch": tor} for at in range(3, 14) for tor in TORS]
     for seed in range(2, 6):
         assert_in_time(*REPLIES_LOST, *gaps, seed=seed)

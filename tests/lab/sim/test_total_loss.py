@@ -92,7 +92,7 @@ def test_a_leafs_loss_beside_a_dead_spine_is_named_on_other_seeds_too() -> None:
         assert_is_alerted(run(dead, loss, seed=seed, pods=2, spine_chips=1))
 
 
-def test_so_it_is_where_the_leaf_has_several_uplinks_left() -> None:
+def test_a_leafs_loss_beside_a_dead_spine_is_named_where_it_has_several_uplinks_left() -> None:
     dead = {"at": 0, "kind": "switch_down", "switch": "spine-0-0"}
     loss = OUT | {"switch": "leaf-0-0", "direction": "up", "rate": 0.001}
     assert_is_alerted(run(dead, loss, pods=2, spine_chips=1, spines_per_plane=3))

@@ -38,7 +38,7 @@ def test_a_tor_that_drops_everything_is_not_said_to_end_no_ip_in_ip_while_late_r
     assert_true(simulation(10, stall, {"at": 3, "kind": "loss", "switch": TOR, "rate": 1, "direction": "down"}))
 
 
-def test_nor_is_a_leaf_whose_last_spine_dies() -> None:
+def test_a_leaf_whose_last_spine_dies_is_not_said_to_end_no_ip_in_ip() -> None:
     events = [
         {"at": 1, "kind": "link_down", "switch": "leaf-0-0", "peer": "spine-0-0"},
         {"at": 6.8, "kind": "mirror_off", "switch": "leaf-0-0"},
@@ -54,7 +54,7 @@ def test_a_dead_spine_is_not_called_off_below_borders_that_end_no_ip_in_ip() -> 
     assert_true(simulation(24, *events, seed=100005130, fabric=fabric, noise=BUSY))
 
 
-def test_nor_is_one_that_is_back_with_no_mirror_and_no_ip_in_ip() -> None:
+def test_a_spine_that_is_back_with_no_mirror_and_no_ip_in_ip_is_not_called_off() -> None:
     events = [{"at": 0, "for": 8, "kind": "switch_off"}, {"at": 7, "kind": "mirror_off"}, NO_IP_IN_IP | {"at": 7}]
     readings = simulation(18, *(event | {"switch": "spine-0-0"} for event in events)).run().coverage
     told_at = [reading.seen_at for reading in readings if ("unreachable", "spine-0-0") in reading.notices]

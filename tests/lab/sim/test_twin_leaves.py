@@ -22,13 +22,13 @@ def run(*rates: float) -> Record:
     )
 
 
-def test_at_equal_rates_the_pod_has_a_notice_that_stays() -> None:
+def test_leaves_that_lose_at_equal_rates_give_their_pod_a_notice_that_stays() -> None:
     readings = [reading for reading in run(0.05, 0.05).coverage if 11 <= reading.seen_at <= 14]
     named = [{switch for kind, switch in reading.notices if kind == "ambiguous_loss"} for reading in readings]
     assert named and all(each and each <= {"leaf-0-0", "leaf-0-1", "tor-0-0", "tor-0-1"} for each in named)
 
 
-def test_at_unequal_rates_the_worse_is_paged() -> None:
+def test_the_worse_of_two_leaves_that_lose_at_unequal_rates_is_paged() -> None:
     assert "leaf-0-0" in {alert.switch for alert in run(0.05, 0.02).claims if alert.seen_at < 11}
 
 

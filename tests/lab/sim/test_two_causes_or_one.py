@@ -32,7 +32,7 @@ def test_a_rack_that_goes_off_pages_nobody_though_its_tors_mirror(mirror: dict) 
     assert not run(10, RACK_OFF, MIRROR | mirror).firing
 
 
-def test_nor_does_one_that_keeps_going_off_below_a_tor_that_ends_little_ip_in_ip() -> None:
+def test_a_rack_that_keeps_going_off_below_a_tor_that_ends_little_ip_in_ip_pages_nobody() -> None:
     policer = {"at": 0, "kind": "decap_limit", "switch": TOR, "per_second": 1}
     assert not run(12, policer, *(RACK_OFF | {"at": at, "for": 1} for at in range(2, 12, 2))).firing
 
@@ -42,7 +42,7 @@ def test_a_tor_that_eats_all_for_its_hosts_is_not_called_down_while_loopbacks_pa
     assert {(alert.switch, alert.kind) for alert in record.claims} == {(TOR, "loss")}
 
 
-def test_nor_is_a_leaf_that_eats_all_on_the_way_up_where_no_switch_ends_ip_in_ip() -> None:
+def test_a_leaf_that_eats_all_on_the_way_up_is_not_called_down_where_no_switch_ends_ip_in_ip() -> None:
     no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
     record = run(8, no_ip_in_ip, LOSS | {"switch": LEAF, "rate": 1, "direction": "up", "eats_mirror": True})
     assert {alert.switch for alert in record.claims} == {LEAF}
@@ -59,7 +59,7 @@ def test_a_tor_without_egress_copies_is_named_for_its_loss_while_one_of_two_upli
     assert not any(timing.late for timing in findings_of(record).timings)
 
 
-def test_it_is_not_for_its_leafs_loss_and_as_much_at_its_hosts() -> None:
+def test_a_tor_is_not_named_for_its_leafs_loss_and_as_much_at_its_hosts() -> None:
     hosts = {"at": 3, "kind": "host_stall", "rack": TOR, "delay_ms": [0, 0], "drop": 0.01}
     eats = LOSS | {"switch": LEAF, "direction": "up", "eats_mirror": True}
     assert {alert.switch for alert in run(8, SHUT, hosts, eats, mirror_egress=False).claims} == {LEAF}

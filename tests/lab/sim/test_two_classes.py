@@ -6,7 +6,7 @@ from hopsight_lab.sim.simulation import ZERO, Simulation
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 3, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 6}
 
 
-def test_its_alert_stops_naming_the_first_class() -> None:
+def test_an_alert_stops_naming_the_first_class_once_a_second_loses_too() -> None:
     loss = {"kind": "loss", "switch": "leaf-0-0"}
     events = [loss | {"at": 0, "queue": "storage", "rate": 0.1}, loss | {"at": 3, "queue": "default", "rate": 0.003}]
     fields = {"seed": 1, "duration": 13, "fabric": FABRIC, "classes": ["default", "storage"], "events": events}

@@ -29,29 +29,37 @@ def named(unlisted: str, fault: dict, monkeypatch: pytest.MonkeyPatch, **more: o
 
 @pytest.mark.parametrize("fault", [{"kind": "loss", "rate": 0.01}, {"kind": "switch_down"}], ids=["lossy", "dead"])
 @pytest.mark.parametrize("unlisted", ["leaf-1-1", "spine-1-1"])
-def test_its_neighbours_are_not_named_for_what_it_loses(unlisted: str, fault: dict, monkeypatch) -> None:
+def test_an_unlisted_switchs_neighbours_are_not_named_for_what_it_loses(
+    unlisted: str, fault: dict, monkeypatch
+) -> None:
     assert not named(unlisted, fault | {"switch": unlisted}, monkeypatch)
 
 
 REPLY_LOSS = {"kind": "loss", "switch": "leaf-1-1", "rate": 0.02, "direction": "up"}
 
 
-def test_nor_are_they_while_the_mirrors_miss_many_copies(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_an_unlisted_switchs_neighbours_are_not_named_while_the_mirrors_miss_many_copies(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
     fields = {"fabric": FABRIC | {"tors_per_pod": 2}, "noise": NOISE | {"mirror_loss": 0.3}}
     assert not named("leaf-1-1", REPLY_LOSS, monkeypatch, **fields)
 
 
-def test_nor_are_they_beside_a_listed_leaf_with_no_mirror(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_an_unlisted_switchs_neighbours_are_not_named_beside_a_listed_leaf_with_no_mirror(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
     paged = named("leaf-1-1", REPLY_LOSS, monkeypatch, fabric=FABRIC | {"unmirrored": ["leaf-1-0"]})
     assert not paged, f"paged: {' '.join(sorted(paged))}"
 
 
-def test_nor_are_they_while_the_mirrors_miss_most_copies(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_an_unlisted_switchs_neighbours_are_not_named_while_the_mirrors_miss_most_copies(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
     fields = {"fabric": FABRIC | {"tors_per_pod": 2}, "noise": NOISE | {"mirror_loss": 0.62}}
     assert not named("leaf-1-1", REPLY_LOSS, monkeypatch, **fields)
 
 
-def test_nor_is_a_leaf_for_the_lone_replies_that_an_unlisted_spine_loses(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_leaf_is_not_named_for_the_lone_replies_that_an_unlisted_spine_loses(monkeypatch: pytest.MonkeyPatch) -> None:
     assert not named("spine-1-1", {"kind": "loss", "switch": "spine-1-1", "rate": 0.01}, monkeypatch, seed=100000001)
 
 
@@ -60,6 +68,8 @@ def test_one_that_loses_replies_itself_is(monkeypatch: pytest.MonkeyPatch) -> No
     assert named("leaf-1-1", fault, monkeypatch) == {"tor-1-1"}
 
 
-def test_nor_are_its_tors_for_a_black_hole_that_lets_most_replies_by(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_an_unlisted_leafs_tors_are_not_named_for_a_black_hole_that_lets_most_replies_by(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
     hole = {"kind": "blackhole", "switch": "leaf-1-1", "rate": 0.2, "direction": "up"}
     assert not named("leaf-1-1", hole, monkeypatch)

@@ -43,7 +43,7 @@ def all_clears(seconds: float, events: list[dict], monkeypatch: pytest.MonkeyPat
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_its_all_clear_waits_until_it_is_back_in_use(case: str, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_an_all_clear_waits_until_the_faulty_part_is_back_in_use(case: str, monkeypatch: pytest.MonkeyPatch) -> None:
     first, change, second = CASES[case]
     events = [first | {"at": 2, "for": 60}, change | {"at": 7, "for": 57}, second | {"at": 20, "for": 5}]
     (at,) = all_clears(105, events, monkeypatch)

@@ -50,7 +50,7 @@ def test_a_tor_is_not_named_for_a_black_hole_of_a_leaf_without_ip_in_ip(seed: in
     assert all(alert.switch == "leaf-0-0" or alert.peer == "leaf-0-0" for alert in firing)
 
 
-def test_but_that_leaf_is() -> None:
+def test_a_leaf_without_ip_in_ip_is_named_for_its_black_hole() -> None:
     no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "leaf-0-0", "per_second": 0}
     hole = {"at": 2, "kind": "blackhole", "switch": "leaf-0-0", "peer": "tor-0-1", "rate": 0.2, "direction": "up"}
     fields = {"seed": 1, "duration": 12, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
@@ -75,22 +75,22 @@ def named_beside_a_leaf_without_ip_in_ip(fault: dict, seed: int, duration: float
     return [(alert.switch, alert.peer) for alert in Simulation(Scenario.model_validate(fields)).run().firing]
 
 
-def test_nor_is_the_other_leaf_paged_for_the_replies_that_it_eats_at_random() -> None:
+def test_the_other_leaf_is_not_paged_for_the_replies_that_a_tor_eats_at_random() -> None:
     loss = {"switch": "tor-0-1", "direction": "up", "eats_mirror": True}
     assert named_beside_a_leaf_without_ip_in_ip(loss, 9220002, 10) == [("tor-0-1", None)]
 
 
-def test_but_that_link_is_named_for_its_own_loss() -> None:
+def test_a_tors_link_to_the_other_leaf_is_named_for_its_own_loss() -> None:
     loss = {"switch": "leaf-0-1", "peer": "tor-0-1", "direction": "down"}
     assert [{*ends} for ends in named_beside_a_leaf_without_ip_in_ip(loss, 9220002, 5)] == [{"leaf-0-1", "tor-0-1"}]
 
 
-def test_and_that_leaf_for_what_it_loses_on_all_of_its_links_down() -> None:
+def test_the_other_leaf_is_named_for_what_it_loses_on_all_of_its_links_down() -> None:
     loss = {"switch": "leaf-0-1", "direction": "down"}
     assert named_beside_a_leaf_without_ip_in_ip(loss, 9220004, 12) == [("leaf-0-1", None)]
 
 
-def test_nor_is_one_that_leaves_its_copies_missed() -> None:
+def test_a_tors_black_hole_that_leaves_its_copies_is_not_missed() -> None:
     hole = {"kind": "blackhole", "switch": "tor-0-1", "rate": 0.1, "direction": "up"}
     assert named_beside_a_leaf_without_ip_in_ip(hole, 9220001, 12) == [("tor-0-1", None)]
 
@@ -103,7 +103,7 @@ def test_a_mended_leaf_is_cleared_though_its_twin_eats_replies_above_tors_withou
     assert states(46 if direction == "down" else 66, no_ip_in_ip, mended, twin) == ["firing", "firing", "resolved"]
 
 
-def test_so_is_one_that_had_eaten_replies_itself() -> None:
+def test_a_mended_leaf_that_had_eaten_replies_is_cleared_though_its_twin_now_does() -> None:
     no_ip_in_ip = {"at": 0, "kind": "decap_limit", "switch": "tor-*", "per_second": 0}
     eats = {"kind": "loss", "rate": 0.1, "direction": "up", "eats_mirror": True}
     mended, twin = eats | {"at": 3, "for": 5, "switch": "leaf-0-0"}, eats | {"at": 10, "switch": "leaf-0-1"}

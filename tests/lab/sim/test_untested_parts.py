@@ -29,7 +29,7 @@ def test_the_alert_for_a_link_to_a_prober_stays_open_when_that_prober_dies(resta
     assert [str(alert) for alert in record.alerts if alert.state == "resolved"] == []
 
 
-def test_so_it_does_when_that_probers_nic_stops_receiving() -> None:
+def test_the_alert_for_a_link_to_a_prober_stays_open_when_that_probers_nic_stops_receiving() -> None:
     fault = {"at": 1, "kind": "loss", "switch": "border-0", "peer": "prober-0", "rate": 0.01}
     deaf = {"at": 6, "kind": "prober_loss", "prober": "prober-0", "rate": 1, "direction": "up"}
     record = run(58, fault, deaf, pods=1, spines_per_plane=1)
@@ -44,7 +44,7 @@ def test_a_dead_tor_is_paged_though_it_is_the_only_one_of_its_pod() -> None:
     assert findings_of(record, OF_PAGES).problems == []
 
 
-def test_so_is_one_whose_leaves_drop_everything_for_it() -> None:
+def test_a_pods_only_tor_is_paged_when_its_leaves_drop_everything_for_it() -> None:
     drops = {"at": 4, "kind": "loss", "rate": 1, "direction": "down", "stage": "egress"}
     record = run(15, drops | {"switch": "leaf-1-0"}, drops | {"switch": "leaf-1-1"}, pods=4, tors_per_pod=1)
     assert record.firing and findings_of(record, OF_PAGES).problems == []

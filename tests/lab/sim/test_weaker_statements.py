@@ -24,7 +24,7 @@ def test_the_page_for_a_pods_only_leaf_lists_its_uplinks() -> None:
 
 
 def test_a_switch_that_was_listed_as_a_cause_pages_for_a_fault_that_begins_long_after_the_links() -> None:
-    """Its other uplink is shut, so the first page cannot tell the link from the switch."""
+    """The switch's other uplink is shut, so the first page cannot tell the link from the switch."""
     shut = {"at": 0, "kind": "link_down", "switch": "leaf-0-0", "peer": "spine-0-1"}
     link = {
         "at": 3,

@@ -22,7 +22,7 @@ def test_a_dead_tors_alert_lists_no_loopbacks_that_leaves_without_ip_in_ip_dropp
 
 
 def test_replies_that_a_lossy_border_took_are_no_loss_at_the_last_hop() -> None:
-    """Their ToR makes one copy of each, and in a fabric of two levels the border's is the only other."""
+    """The ToR makes one copy of each reply, and in a fabric of two levels the border's is the only other."""
     fabric = FABRIC | {"levels": 2, "pods": 1, "tors_per_pod": 8, "mirror_egress": False}
     noise = {"mirror_loss": 0.014, "mirror_delay_ms": [20, 1500]}
     run = simulation(6, {"at": 2, "kind": "loss", "switch": "border-1", "rate": 0.12}, fabric=fabric, noise=noise)

@@ -68,7 +68,7 @@ HARDER = {
 
 
 @pytest.mark.parametrize("case", HARDER)
-def test_so_is_one_that_no_loopback_can_show(case: str) -> None:
+def test_a_fault_that_no_loopback_can_show_is_alerted_in_time(case: str) -> None:
     fields = {"duration": 12.5, "fabric": FABRIC | {"erspan": 1}, "cluster": {"analyzers": 1}, "noise": NOISE}
     for seed in range(1, 4):  # now and then it is found by luck
         assert_in_time(Scenario.model_validate(fields | {"seed": seed, "events": HARDER[case]}))

@@ -90,7 +90,7 @@ def test_a_folder_that_is_not_the_archive_gets_no_file_and_shows_no_hole(stores,
 
 
 def test_a_folder_that_is_unmounted_at_any_step_of_a_write_loses_nothing(stores, tmp_path, monkeypatch):
-    """It is mounted whenever the archiver checks. The mount point keeps whatever was written under it."""
+    """The folder is mounted whenever the archiver checks. The mount point keeps whatever was written under it."""
     folder, away, mount_point = stores.config.archive.path, tmp_path / "away", tmp_path / "mount point"
     sealed, write, sync = archive_files(stores, 2)[0], Archive.write, archive.sync
     mount_point.mkdir()

@@ -18,7 +18,7 @@ def restore(stores, file) -> None:
     stores.await_serving()
 
 
-def test_it_lists_no_file_of_seals_that_the_ledger_has_lost(stores, tmp_path, monkeypatch):
+def test_a_held_up_archiver_lists_no_file_of_seals_that_the_ledger_has_lost(stores, tmp_path, monkeypatch):
     kept, mover, agree = stores.seal_batches(5), Archiver(stores.config, stores.ledger), Archiver._agree
     assert mover.archive_next()
     backup.back_up(stores.config, tmp_path / "backup")
@@ -36,7 +36,7 @@ def test_it_lists_no_file_of_seals_that_the_ledger_has_lost(stores, tmp_path, mo
     assert all(map(stores.history().find_seal, kept))
 
 
-def test_it_also_notices_a_second_restore_of_the_same_backup(stores, tmp_path, monkeypatch):
+def test_a_held_up_archiver_notices_a_second_restore_of_the_same_backup(stores, tmp_path, monkeypatch):
     """Both recoveries then have the same revision."""
     kept, mover, agree = stores.seal_batches(5), Archiver(stores.config, stores.ledger), Archiver._agree
     assert mover.archive_next()
@@ -56,7 +56,9 @@ def test_it_also_notices_a_second_restore_of_the_same_backup(stores, tmp_path, m
     assert all(map(stores.history().find_seal, kept))
 
 
-def test_it_does_not_go_on_trimming_where_the_ledger_has_forgotten_that_it_began(stores, tmp_path, monkeypatch):
+def test_an_archiver_does_not_go_on_trimming_where_the_ledger_has_forgotten_that_it_began(
+    stores, tmp_path, monkeypatch
+):
     sealed, mover, trim = stores.seal_batches(10), Archiver(stores.config, stores.ledger), Archiver._trim
 
     def trim_with_a_pause(self, trimmed, entries, unchanged) -> None:

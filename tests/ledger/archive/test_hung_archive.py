@@ -15,7 +15,7 @@ from hopsight.ledger.archive.index import ArchiveIndex
 from hopsight.ledger.history import History
 
 
-def test_it_holds_one_reader_for_a_few_seconds_and_no_other(monkeypatch):
+def test_a_hung_archive_holds_one_reader_for_a_few_seconds_and_no_other(monkeypatch):
     is_back, began = threading.Event(), []
     monkeypatch.setattr(ArchiveIndex, "read", lambda _, segment: began.append(segment) or (is_back.wait(60) and b"x"))
     monkeypatch.setattr("hopsight.ledger.history.KeyWatch", Mock())

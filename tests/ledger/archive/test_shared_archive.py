@@ -44,7 +44,7 @@ def test_a_new_ledger_takes_no_archive_that_another_is_writing_to(clusters):
     assert not second.ledger.room().unarchived_seals
 
 
-def test_if_both_began_together_neither_drops_the_others_files(clusters):
+def test_clusters_that_began_together_do_not_drop_each_others_files(clusters):
     (first, second), now = clusters, time.time()
     for stores in clusters:
         archive(stores, 0)
@@ -58,7 +58,7 @@ def test_if_both_began_together_neither_drops_the_others_files(clusters):
     assert first.feed()[0] == sealed
 
 
-def test_nor_does_a_query_count_the_others_outcomes(clusters):
+def test_a_query_does_not_count_the_other_clusters_outcomes(clusters):
     for batches in (0, 1):
         for number, stores in enumerate(clusters, 1):
             archive(stores, number * batches)

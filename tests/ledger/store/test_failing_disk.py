@@ -92,7 +92,7 @@ def test_two_such_stores_wait_and_go_on_if_the_errors_pass(stores, start_with_a_
 
 
 def test_a_bad_sector_is_met_by_a_read_and_not_in_a_mapping(start_stores, monkeypatch):
-    """There it would be a signal that ends the guard."""
+    """In a mapping, a bad sector would be a signal that ends the guard."""
 
     def fail(*_: object) -> None:
         raise OSError(errno.EIO, os.strerror(errno.EIO))
@@ -108,7 +108,7 @@ def test_a_bad_sector_is_met_by_a_read_and_not_in_a_mapping(start_stores, monkey
 
 @pytest.mark.parametrize("part", ["log", "database"])
 def test_a_file_that_fails_after_it_was_first_read_sends_no_signal(start_stores, part):
-    """Its pages may be dropped and read again at any moment. One that was cut off fails in the same way."""
+    """A file's pages may be dropped and read again at any moment. One that was cut off fails in the same way."""
     stores = start_stores(how_many=1)
     stores.seal_batches(200)
     stores.supervisor.restart(*stores.names)
@@ -132,7 +132,7 @@ def test_a_store_whose_disk_hangs_reads_as_down_until_it_answers(stores, tmp_pat
 
 @pytest.mark.parametrize("hung", ["store-0", "store-1", "store-2"])
 def test_a_backup_is_made_while_the_disk_of_any_one_store_hangs(stores, tmp_path, monkeypatch, hung):
-    """Its etcd still gives its status, which needs no disk, and nothing else."""
+    """That store's etcd still gives its status, which needs no disk, and nothing else."""
     stores.eventually(partial(stores.ledger.append_alert, stores.alert("tor", 1)))
     address, call = stores.config.stores[hung].client.reach, Member.call
 

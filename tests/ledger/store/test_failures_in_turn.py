@@ -25,7 +25,7 @@ PLANS = {
 
 @pytest.fixture(scope="module")
 def results():
-    """They mostly wait, so they run side by side."""
+    """The trials' results. The trials mostly wait, so they run side by side."""
     with ThreadPoolExecutor(4) as pool:
         yield {name: pool.submit(trial.run, plan) for name, plan in PLANS.items()}
 

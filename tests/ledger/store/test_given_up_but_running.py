@@ -88,11 +88,11 @@ def test_a_restore_comes_up_beside_a_paused_store_which_joins_it_when_it_wakes(t
     in_own_network("restore_beside_a_paused_store", tmp_path)
 
 
-def test_so_it_does_at_loopback_addresses(stores, tmp_path):
+def test_a_restore_comes_up_beside_a_paused_store_at_loopback_addresses(stores, tmp_path):
     restore_beside_a_paused_store(stores, tmp_path)
 
 
-def test_and_so_it_does_if_the_paused_store_is_the_last(stores, tmp_path):
+def test_a_restore_comes_up_beside_a_paused_store_that_is_the_last(stores, tmp_path):
     """The backup first runs on a majority of the members, which that one is not among."""
     restore_beside_a_paused_store(stores, tmp_path, ("store-2", "store-0", "store-1"))
 
@@ -147,7 +147,7 @@ def lose_a_name(stores, folder: Path) -> None:
 
 
 def test_a_store_that_was_given_up_gets_a_new_address_by_a_restore_though_the_others_start_first(stores, tmp_path):
-    """They do not wait for it, and their own copies have its old address."""
+    """The others do not wait for that store, and their own copies have its old address."""
     stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
     stores.supervisor.kill("store-0")
     give_up(stores.config, "store-0")
@@ -212,7 +212,7 @@ def test_a_store_that_wakes_with_a_higher_term_neither_overwrites_the_new_ledger
 
 
 def wake_with_a_higher_term(stores, _: Path) -> None:
-    """Its etcd is back before its guard has looked."""
+    """Wakes the store so that its etcd is back before its guard has looked."""
 
     def move_lead() -> bool:
         leader = stores.leader(*(pair := ("store-0", "store-1")))

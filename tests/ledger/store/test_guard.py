@@ -118,7 +118,7 @@ def test_a_slow_copy_is_not_restarted_for_a_store_that_waits_its_turn(stores):
     stores.supervisor.start(*lost)
 
     def has_begun(name: str) -> bool:
-        """Its guard writes the log's head, and its etcd the database."""
+        """The store's guard writes the log's head, and its etcd the database."""
         return all((stores.config.state_dir / name / "etcd/member" / part).exists() for part in ("wal", "snap/db"))
 
     while not (copying := list(filter(has_begun, lost))):

@@ -46,7 +46,8 @@ def assert_all_hold(stores, alerts: list) -> None:
 
 @pytest.mark.parametrize("what", ["database", "no database", "log"])
 def test_stores_go_on_by_themselves_when_the_damaged_one_had_logged_more(stores, what):
-    """Its last entries were confirmed, and the other disk that held them is now an old one. Nothing shows that."""
+    """The damaged store's last entries were confirmed, and the other disk that held them is now an old one. Nothing
+    shows that."""
     stores.eventually(partial(stores.ledger.etcd.txn, (), [put(b"key", b"an early write")]))
     damaged, forgetful, lagging = stores.names
     old_disk = stores.copy_disk(forgetful)
@@ -60,7 +61,7 @@ def test_stores_go_on_by_themselves_when_the_damaged_one_had_logged_more(stores,
     assert_all_hold(stores, alerts)
 
 
-def test_its_entries_are_taken_once_the_sound_stores_disks_have_room_for_them(stores):
+def test_a_damaged_stores_entries_are_taken_once_the_sound_stores_disks_have_room_for_them(stores):
     stores.eventually(partial(stores.ledger.etcd.txn, (), [put(b"key", b"an early write")]))
     damaged, forgetful, lagging = stores.names
     old_disk = stores.copy_disk(forgetful)
@@ -80,7 +81,7 @@ def test_its_entries_are_taken_once_the_sound_stores_disks_have_room_for_them(st
     assert_all_hold(stores, [alert])
 
 
-def test_its_entries_take_the_place_of_those_that_a_deposed_leader_logged_alone(stores):
+def test_a_damaged_stores_entries_take_the_place_of_those_that_a_deposed_leader_logged_alone(stores):
     """Here the logs have parted, and the longest is of a later term."""
     deposed = stores.leader()
     damaged, forgetful = (name for name in stores.names if name != deposed)
@@ -118,7 +119,7 @@ def test_whatever_bit_of_a_log_has_flipped_it_gives_its_true_entries_or_none(sta
 
 
 def test_the_two_sound_stores_soon_serve_when_the_thirds_etcd_hangs_as_it_loads(stores, tmp_path, monkeypatch):
-    """As it does on some flipped bits. The store that hangs is one of the two with the newest logs."""
+    """etcd does hang so on some flipped bits. The store that hangs is one of the two with the newest logs."""
     lagging, _, hanging = stores.names
     stores.supervisor.kill(lagging)
     stores.eventually(partial(stores.ledger.append_alert, stores.alert("tor", 1)))

@@ -68,7 +68,7 @@ def test_what_root_restores_is_the_stores(stopped, has_folder):
 
 
 @as_root
-def test_and_so_is_what_root_founds_or_gives_up(stores):
+def test_what_root_founds_or_gives_up_is_the_stores(stores):
     stores.supervisor.kill()
     stores.replace_disk("store-0", None)
     give_to_service(state := stores.config.state_dir)

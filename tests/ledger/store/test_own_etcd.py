@@ -20,7 +20,7 @@ from hopsight_lab.cluster.ports import Ports
 pytestmark = pytest.mark.cluster
 
 
-def test_its_old_revisions_do_not_stop_probing_for_good(start_stores, tmp_path):
+def test_an_own_etcds_old_revisions_do_not_stop_probing_for_good(start_stores, tmp_path):
     stores = start_stores(how_many=1, backlog_mb=3, file_seconds=1)
     stores.supervisor.kill()
     with ExitStack() as stack:

@@ -55,7 +55,7 @@ def test_a_restore_that_a_returning_store_overtakes_does_not_undo_later_writes(s
 
 
 def test_a_restored_copy_that_lands_beside_a_serving_store_does_not_undo_later_writes(stores, tmp_path):
-    """As when the guard did not answer the command, or began to start in the instant after its last look."""
+    """That happens if the guard did not answer the command, or began to start in the instant after its last look."""
     backup.back_up(stores.config, tmp_path / "backup")
     stores.supervisor.kill()
     backup.restore(stores.config, "store-0", tmp_path / "backup")
@@ -208,7 +208,7 @@ def test_a_restore_that_fails_says_why_and_leaves_nothing_behind(start_stores, t
 
 
 def test_two_backups_to_one_name_do_not_spoil_each_other(start_stores, tmp_path, monkeypatch):
-    """As when a timer fires before its last run has ended."""
+    """That happens when a timer fires before its last run has ended."""
     stores, file, download = start_stores(how_many=1), tmp_path / "backup", backup._download
     assert stores.ledger.append_alert(stores.alert("tor", 1))
 
@@ -224,7 +224,7 @@ def test_two_backups_to_one_name_do_not_spoil_each_other(start_stores, tmp_path,
 
 
 def test_a_restore_is_not_overtaken_by_a_partner_that_serves_that_very_restore():
-    """Its own store was killed just before it noted that it was serving."""
+    """The restore's own store was killed just before it noted that it was serving."""
     reports = {"partner": Report(state="waiting", generation=200, served_at=300), "old": None}
     assert not served_since(reports, restored_at=200, generation=200)
     reports["old"] = Report(state="waiting", generation=100, served_at=300)

@@ -17,7 +17,7 @@ OBSTACLE = namespaces.missing([])
 
 
 def serving(field: str, *values: float | None) -> dict[str, Report | None]:
-    """None stands for a store that is down."""
+    """Reports of serving stores with those values. None stands for a store that is down."""
     sound = Report(state="serving", free_mb=10**6, sync_ms=1)
     return {
         f"s{n}": None if value is None else sound.model_copy(update={field: value}) for n, value in enumerate(values)

@@ -27,7 +27,8 @@ def database_of(stores, name: str) -> Path:
 
 
 def flip_last_byte_of(stores, name: str, pattern: bytes) -> None:
-    """In every copy of it, since all but one are in pages that are no longer used. A commit under way may add one."""
+    """Flips it in every copy of the pattern, since all but one are in pages that are no longer used. A commit under way
+    may add one."""
 
     def flip() -> int:
         with database_of(stores, name).open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
@@ -42,12 +43,12 @@ def flip_last_byte_of(stores, name: str, pattern: bytes) -> None:
 
 
 def call_comparison(stores) -> None:
-    """As the leader does once a minute."""
+    """Calls a comparison, as the leader does once a minute."""
     stores.eventually(lambda: stores.ledger.etcd.txn((), [put(keys.COMPARED, b"%f" % time.time())]))
 
 
 def test_a_store_whose_damage_made_it_miss_a_write_is_replaced(stores):
-    """Its revisions are then no longer those of the others."""
+    """That store's revisions are then no longer those of the others."""
     sound, damaged, latest = stores.connect("store-0"), stores.connect("store-1"), keys.LATEST_ALERT + b"tor"
     assert sound.append_alert(stores.alert("tor", 1))
     flip_last_byte_of(stores, "store-1", re.escape(latest) + rb"\x10.\x18.\x20\x01")  # how often it was put
@@ -65,7 +66,7 @@ def spoil_a_value_with_no_checksum(stores, name: str) -> None:
 
 
 def write_a_long_log(stores) -> None:
-    """So that a new copy is made from the leader's database, as it usually is."""
+    """Writes so much that a new copy is made from the leader's database, as it usually is."""
     with ThreadPoolExecutor(8) as pool:
         fill = partial(stores.ledger.etcd.txn, (), [put(b"filler")])
         list(pool.map(lambda _: stores.eventually(fill), range(LONG_LOG)))
@@ -133,7 +134,7 @@ def assert_all_come_to_know_the_node(stores) -> None:
 
 
 def await_saved_checksums(stores, name: str) -> None:
-    """Of all that has been written."""
+    """Waits until that store has saved the checksums of all that has been written."""
     copy, revision = Copy(stores.config.state_dir / name / "etcd"), stores.status(name).header.revision
     stores.eventually(lambda: any(saved.has_older and saved.last >= revision for saved in checksums.saved(copy)))
 
@@ -153,7 +154,7 @@ def test_an_empty_store_joins_two_that_differ_in_a_value_from_before_their_last_
 
 @pytest.mark.parametrize("where", ["an older key", "the last value"])
 def test_two_stopped_stores_that_differ_need_no_person_though_the_third_is_far_behind(stores, where):
-    """It can only be given a snapshot of one of them, which settles nothing."""
+    """The third can only be given a snapshot of one of the two, which settles nothing."""
     stores.supervisor.kill("store-2")
     write_a_long_log(stores)
     stores.eventually(lambda: stores.ledger.register("node", "10.0.0.1:7") or True)
@@ -170,7 +171,8 @@ def test_two_stopped_stores_that_differ_need_no_person_though_the_third_is_far_b
 
 
 def let_a_damaged_leader_send_a_snapshot(stores, has_checksum: bool):
-    """To a store that was paused, and whose guard still is. Returns an alert, and the store that is still sound."""
+    """The snapshot goes to a store that was paused, and whose guard still is. Returns an alert, and the store that is
+    still sound."""
     stores.ledger.register("node", "10.0.0.1:7")
     stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
     damaged = stores.leader()
@@ -202,7 +204,7 @@ def test_a_damaged_leader_and_the_store_that_took_its_snapshot_do_not_outvote_th
         stores.eventually(lambda c=client: (c.alerts_after(0), c.members()) == ([alert], {"node": "10.0.0.1:7"}))
 
 
-def test_if_the_sound_one_restarts_before_they_are_compared_it_keeps_its_copy(stores):
+def test_the_sound_store_keeps_its_copy_if_it_restarts_before_they_are_compared(stores):
     alert, sound = let_a_damaged_leader_send_a_snapshot(stores, has_checksum=True)
     stores.supervisor.kill(sound)
     stores.supervisor.resume()
@@ -215,7 +217,9 @@ def test_if_the_sound_one_restarts_before_they_are_compared_it_keeps_its_copy(st
 
 @pytest.mark.parametrize("has_checksum", [True, False])
 @pytest.mark.parametrize("who", ["the leader", "the one that took its snapshot"])
-def test_if_a_damaged_one_restarts_before_that_its_copy_does_not_speak_against_the_sound_one(stores, who, has_checksum):
+def test_a_damaged_store_that_restarts_before_the_comparison_does_not_speak_against_the_sound_one(
+    stores, who, has_checksum
+):
     alert, sound = let_a_damaged_leader_send_a_snapshot(stores, has_checksum)
     (paused,) = (name for name in stores.names if stores.guard_process(name).status() == "stopped")
     (leader,) = set(stores.names) - {sound, paused}
@@ -229,7 +233,7 @@ def test_if_a_damaged_one_restarts_before_that_its_copy_does_not_speak_against_t
 
 
 def test_a_large_ledger_is_compared_too(stores):
-    """As one of many alerts will be. The damaged store is not copied from, and is then replaced."""
+    """A ledger with many alerts will be that large. The damaged store is not copied from, and is then replaced."""
     for number in range(140):
         stores.eventually(partial(stores.ledger.etcd.txn, (), [put(b"big/%d" % number, random.randbytes(2**20))]))
     stores.eventually(partial(stores.ledger.append_alert, alert := stores.alert("tor", 1)))
@@ -337,7 +341,9 @@ def test_a_damaged_store_is_not_copied_if_the_sound_leader_dies_during_a_join(st
 
 
 @pytest.mark.parametrize("how", ["killed", "paused"])
-def test_nor_if_the_joining_guard_fails_before_it_has_seen_that(start_stores, tmp_path, monkeypatch, how):
+def test_a_damaged_store_is_not_copied_if_the_joining_guard_fails_before_it_has_seen_the_leader_die(
+    start_stores, tmp_path, monkeypatch, how
+):
     stores, alert, gate = begin_a_join_and_kill_the_sound_leader(start_stores, tmp_path, monkeypatch)
     sound, damaged, returning = stores.names
     guard, log = stores.guard_process(returning), stores.config_file.parent / f"logs/{sound}.log"

@@ -115,7 +115,7 @@ def test_damage_that_was_counted_as_loss_pages_only_if_there_is_more_of_it(rate:
     assert alert_of({0: WHOLE, 1: ACK, 2: part(rate, kind="corruption")}, was_lost=True).last.grew == grew
 
 
-def test_nor_does_it_on_a_bundle_where_more_probes_have_come_to_take_the_bad_member():
+def test_damage_on_a_bundle_does_not_page_again_because_more_probes_take_the_bad_member():
     first, then = part(0.025, "leaf", bundle=[*"abcd"]), part(0.08, "leaf", bundle=[*"abcd"], kind="corruption")
     assert alert_of({0: first, 1: ACK, 5: then}, was_lost=True).last.grew is None
 

@@ -15,7 +15,7 @@ LEAF, SPINE = "leaf-3-0", "spine-0-0"
 
 @pytest.mark.parametrize(("whole_rate", "is_listed"), [(0.001, True), (0.02, False)])
 def test_a_link_that_the_whole_switchs_fault_explains_is_not_listed_anew(new_bench, whole_rate, is_listed):
-    """Or each update that dropped it would add it again, and another would follow at once."""
+    """Otherwise each update that dropped the link would add it again, and another would follow at once."""
     bench = new_bench(searching=True)
     trial = Trial(bench.number[LEAF], Stage.suspect, Aim(DOWN, 0), bench.now)
     bench.watch.trials.count_afresh(trial, bench.now)

@@ -111,7 +111,9 @@ def test_a_warning_that_is_about_to_page_is_not_said_again_for_a_new_kind(new_be
     assert desk.ledger.latest_alerts()[TOR].kind == "blackhole"
 
 
-def test_nor_is_one_whose_rate_reads_under_half_of_the_critical_while_it_leans_that_way(new_bench, monkeypatch):
+def test_a_warning_that_leans_towards_critical_is_not_said_again_though_its_rate_reads_under_half_of_that(
+    new_bench, monkeypatch
+):
     desk = Desk(new_bench(searching=True), most=1500)
     bench, node = desk.bench, desk.bench.number[TOR]
     monkeypatch.setattr(Events, "kind", lambda *_: "blackhole" if desk.written() else "loss")
@@ -125,7 +127,7 @@ def test_nor_is_one_whose_rate_reads_under_half_of_the_critical_while_it_leans_t
 
 
 def paged(bench, most: float) -> Desk:
-    """For a ToR that loses 0.1%, and 0.35% more until then."""
+    """A desk that has paged for a ToR that loses 0.1%, and lost 0.35% more until then."""
     desk = Desk(bench, most)
     bench.drop(TOR, 0.0035, behind="leaf-*")
     bench.watch.trials.count_afresh(Trial(bench.number[TOR], Stage.suspect, Aim(DOWN, 0), bench.now), bench.now)
@@ -180,7 +182,7 @@ def test_the_probes_behind_a_rate_that_was_taken_back_do_not_raise_it_again(new_
 
 
 def warned(bench) -> Desk:
-    """For a ToR that has lost 0.05% until then."""
+    """A desk that has warned of a ToR that has lost 0.05% until then."""
     desk = Desk(bench, most=5000)
     bench.drops[:] = [bench.drops[0]._replace(rate=rate) for rate in (1e-4, 4e-4)]
     bench.watch.trials.count_afresh(Trial(bench.number[TOR], Stage.quiet, Aim(DOWN, 0), bench.now), bench.now)
@@ -192,7 +194,7 @@ def warned(bench) -> Desk:
 
 
 @pytest.mark.parametrize(("rate", "is_told"), [(1e-4, True), (2e-6, False)], ids=["it goes on", "it has ended"])
-def test_so_is_a_warnings_but_only_while_its_loss_goes_on(new_bench, rate: float, is_told: bool) -> None:
+def test_a_warnings_rate_is_put_right_only_while_its_loss_goes_on(new_bench, rate: float, is_told: bool) -> None:
     for seed in range(3):
         desk = warned(new_bench(searching=True, seed=seed))
         desk.bench.drops[:] = [desk.bench.drops[0]._replace(rate=rate)]
@@ -201,7 +203,7 @@ def test_so_is_a_warnings_but_only_while_its_loss_goes_on(new_bench, rate: float
 
 
 @pytest.mark.parametrize("lasts_s", [0.5, 2])
-def test_but_the_end_of_its_fault_is_not_told_as_a_lower_rate(new_bench, lasts_s: float) -> None:
+def test_the_end_of_a_fault_is_not_told_as_a_lower_rate(new_bench, lasts_s: float) -> None:
     desk = paged(new_bench(searching=True), 24_000)
     desk.run(lasts_s)
     desk.bench.drops.clear()
@@ -210,7 +212,7 @@ def test_but_the_end_of_its_fault_is_not_told_as_a_lower_rate(new_bench, lasts_s
 
 
 @pytest.mark.parametrize("most", [24_000, 2000])
-def test_nor_is_the_background_that_follows_it(new_bench, most: int) -> None:
+def test_the_background_that_follows_a_fault_is_not_told_as_a_lower_rate(new_bench, most: int) -> None:
     for seed in range(6):
         desk = paged(new_bench(searching=True, seed=seed), most)
         desk.bench.drop(TOR, 0.0035, behind="leaf-*")
@@ -272,7 +274,9 @@ def test_a_chip_is_not_taken_back_by_proofs_that_only_lean_towards_it(new_bench)
 
 
 @pytest.mark.parametrize(("odds", "peers"), [(1.5, ["leaf-1-0"]), (3, ["leaf-1-0", None])])
-def test_nor_is_a_link_by_proofs_that_only_lean_towards_its_chip(new_bench, odds: float, peers: list) -> None:
+def test_a_link_is_not_taken_back_by_proofs_that_only_lean_towards_its_chip(
+    new_bench, odds: float, peers: list
+) -> None:
     """The alert would then name neither."""
     desk, spine = Desk(new_bench(), most=0), "spine-0-0"
     bench, node, graph = desk.bench, desk.bench.number[spine], desk.bench.site.graph
@@ -349,7 +353,7 @@ def test_the_last_losses_of_a_fault_that_has_ended_are_not_told_as_a_fall(new_be
 def test_corruption_is_not_taken_back_while_some_probes_are_still_seen_damaged(
     new_bench, monkeypatch, has_damage: bool, kinds: list[str]
 ) -> None:
-    """Those that it damages after their last copy are only seen to be lost, and may be most of those listed."""
+    """Probes that are damaged after their last copy are only seen to be lost, and may be most of those listed."""
     desk = Desk(new_bench(), most=0)
     bench, node = desk.bench, desk.bench.number[TOR]
     bench.drop(TOR, 0.01, behind="leaf-*")

@@ -71,7 +71,7 @@ def test_short_outages_are_not_said_to_spare_what_goes_up_just_after_them(bench,
     assert said_of(bench, LEAF).direction == direction
 
 
-def test_nor_is_the_way_down_said_to_be_spared_where_its_losses_leave_no_copy_above(bench) -> None:
+def test_the_way_down_is_not_said_to_be_spared_where_its_losses_leave_no_copy_above(bench) -> None:
     spine = "spine-1-0"
     across = [[*way[:3], spine, f"leaf-{n}-1", *way[-2:]] for way in bench.loopbacks(spine) for n in range(4)]
     bench.missing["border-*"] = 0.95
@@ -101,7 +101,7 @@ def test_the_rate_leaves_out_the_probes_from_before_the_fault_began(bench) -> No
 
 
 def test_replies_that_a_dead_spine_took_are_not_put_on_their_tor_once_it_is_mended(bench) -> None:
-    """Some lack their leaf's copy, and so are last seen at the ToR."""
+    """Some replies lack their leaf's copy, and so are last seen at the ToR."""
     spine, known = "spine-1-0", bench.evidence.known
     sound_ways = [route for route in bench.loopbacks(TOR) if spine not in route]
     bench.probe(bench.loopbacks("tor-*"), 0.5, rate=8000)
@@ -121,7 +121,7 @@ def test_replies_that_a_dead_spine_took_are_not_put_on_their_tor_once_it_is_mend
 
 
 def test_the_way_up_is_not_said_to_be_spared_by_a_fault_that_took_only_large_loopbacks(bench) -> None:
-    """They are shorter on their way up, so a fault of the largest packets would spare them there too."""
+    """Loopbacks are shorter on their way up, so a fault of the largest packets would spare them there too."""
     routes = [[*way[:4], LEAF, f"tor-1-{n}", *way[4:]] for way in bench.loopbacks(LEAF) for n in range(4)]
     bench.drop(LEAF, 0.01, behind="tor-*", ahead="tor-*")
     bench.probe(routes, run=4, large=True)
@@ -155,7 +155,7 @@ def whole_switch(bench, switch: str, rate: float) -> np.void:
 
 
 def test_what_a_neighbours_mended_fault_lost_gives_no_detail(bench) -> None:
-    """It took large probes on their way to the switch, and left the same copies as the switch's own fault does."""
+    """That fault took large probes on their way to the switch, and left the same copies as the switch's own does."""
     spine, known = "spine-1-0", bench.evidence.known
     bench.drop(LEAF, 0.0035, behind=spine, large_only=True, eats_copy=True)
     known.set(bench.number[spine], whole_switch(bench, spine, 0.0035))

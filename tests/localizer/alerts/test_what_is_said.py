@@ -47,7 +47,7 @@ def test_one_class_or_size_is_not_named_because_a_few_other_probes_happened_to_g
         assert (event.traffic_class, event.large_packets) == (None, False), seed
 
 
-def test_nor_because_the_others_got_through_before_the_fault_began(bench) -> None:
+def test_a_class_or_size_is_not_named_because_the_others_got_through_before_the_fault_began(bench) -> None:
     routes = bench.to_hosts("tor-1-1")
     for _ in bench.rounds(1):
         bench.send(routes, 100, large=True, traffic=1)
@@ -69,7 +69,7 @@ def test_the_rate_of_bit_errors_is_that_of_large_packets_however_many_small_ones
 
 
 def test_loopbacks_that_turn_back_at_a_switch_show_no_direction(bench) -> None:
-    """They come down to it and go up from it, so loss either way would take them."""
+    """Such loopbacks come down to the switch and go up from it, so loss either way would take them."""
     bench.drop("tor-1-1", 0.005, behind="leaf-*")
     bench.probe(bench.loopbacks("tor-1-*"), 2)
     assert said_of(bench, "tor-1-1").direction == "any"
@@ -138,7 +138,7 @@ def test_a_lossy_switch_is_not_called_down_between_two_rounds_of_the_census(benc
 
 @pytest.mark.parametrize(("lost_going_up", "is_across"), [(0, True), (0.002, False)])
 def test_across_is_not_said_of_a_switch_that_also_loses_on_the_way_up(bench, lost_going_up, is_across: bool) -> None:
-    """Whatever the fit supposed."""
+    """That holds whatever the fit supposed."""
     leaf, tors = bench.number["leaf-1-1"], [f"tor-1-{number}" for number in range(4)]
     routes = [[*way[:4], "leaf-1-1", tor, *way[4:]] for way in bench.loopbacks("leaf-1-1") for tor in tors]
     bench.drop("leaf-1-1", 0.004, behind="tor-*", ahead="tor-*")
@@ -186,7 +186,7 @@ def test_east_west_probes_alone_show_no_direction_on_a_link(bench) -> None:
 
 
 def test_a_tor_that_drops_all_on_and_off_is_not_told_by_a_few_stray_replies(bench) -> None:
-    """Its links seem dead for now, as they do where a switch ends no IP-in-IP. But loopbacks have just passed."""
+    """The ToR's links seem dead for now, as they do where a switch ends no IP-in-IP. But loopbacks have just passed."""
     tor = "tor-1-1"
     bench.drop(tor, 0.1, behind="leaf-*", ahead="leaf-*")
     bench.probe(bench.loopbacks("tor-1-*"))
@@ -212,8 +212,8 @@ def test_loopbacks_that_go_down_a_link_and_back_up_it_show_no_direction(bench, i
         assert said_of(bench, "leaf-1-0").direction == "up"
 
 
-def test_nor_do_those_that_the_lower_switch_eats_as_they_leave_it(bench) -> None:
-    """It takes the copy of their way in too, so they are last seen on their way down."""
+def test_loopbacks_that_the_lower_switch_eats_as_they_leave_it_show_no_direction(bench) -> None:
+    """The switch takes the copy of their way in too, so the loopbacks are last seen on their way down."""
     bench.drop("tor-1-1", 0.01, ahead="leaf-1-0", eats_copy=True)
     bench.probe(bench.loopbacks("tor-1-*"))
     event = said_of(bench, "leaf-1-0")
@@ -221,7 +221,7 @@ def test_nor_do_those_that_the_lower_switch_eats_as_they_leave_it(bench) -> None
 
 
 def test_a_loud_black_hole_is_one_though_most_of_the_repeats_are_of_other_losses(bench, monkeypatch) -> None:
-    """It takes routed runs whole and loopbacks one by one, as no outage does."""
+    """A black hole takes routed runs whole and loopbacks one by one, as no outage does."""
     routes, trace = bench.to_hosts("tor-1-1"), bench._trace
     for _ in bench.rounds(1):
         bench.drops.clear()
@@ -240,7 +240,8 @@ def test_a_loud_black_hole_is_one_though_most_of_the_repeats_are_of_other_losses
 
 
 def test_a_drop_inside_a_switch_is_proved_for_its_link_while_the_far_end_has_no_other_probes(bench) -> None:
-    """Its egress copies are missing, so the far end cannot have lost them. A few others lie between the two."""
+    """The switch's egress copies are missing, so the far end cannot have lost those probes. A few others lie between
+    the two."""
     ways = bench.loopbacks("spine-0-0")
     bench.drop("spine-0-0", 0.004, ahead="leaf-1-0")
     bench.probe(ways, 1)
@@ -314,7 +315,8 @@ def test_loopbacks_that_survived_one_crossing_do_not_show_that_a_black_hole_spar
 
 
 def test_a_black_holes_rate_is_not_thinned_by_loopbacks_that_it_does_not_meet(bench) -> None:
-    """It takes routed runs. A policer has cut a few long runs of loopbacks, which have more probes than those."""
+    """The black hole takes routed runs. A policer has cut a few long runs of loopbacks, which have more probes than
+    those."""
     bench.drop("tor-1-1", 0.002, behind="leaf-*", ahead="host", shape="whole")
     for turn, _ in enumerate(bench.rounds(2)):
         bench.send(bench.to_hosts("tor-1-1"), 600, 2)

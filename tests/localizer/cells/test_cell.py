@@ -24,7 +24,7 @@ WARM_UP_S, COUNTED_S = 2.0, 2.0
 
 
 def work_of_a_cell(pods: int) -> Counter[str]:
-    """That of the last cell's owner. Its compiled loops go over its messages, or over its own nodes and ports."""
+    """The work of the last cell's owner. Its compiled loops go over its messages, or over its own nodes and ports."""
     from cell_load import BOOT, Owner, scenario_with
     from made_up_fleet import Fleet, draw_world
 
@@ -58,7 +58,7 @@ def work_of_a_cell(pods: int) -> Counter[str]:
 
 
 def only_its_last_tor(trials: Trials, tier: int, since: float) -> list[tuple[int, int, int]]:
-    """Both fleets get the same one suspect. A chance suspect's probes would outweigh all else, in either."""
+    """Gives both fleets the same one suspect. A chance suspect's probes would outweigh all else, in either."""
     return [(int(np.flatnonzero(trials.may_try)[-1]), DOWN, 0)] * (tier == LOUDER)
 
 

@@ -32,7 +32,7 @@ def seated(cell: int, before: list[str], after: list[str]) -> tuple[Seat, Versio
 @pytest.mark.parametrize(
     ("added", "age_s"), [("host-2-3-3", OTHERS_CHANGED_S), ("host-0-3-3", HOSTS_CHANGED_S), ("tor-0-3", 0)]
 )
-def test_only_a_change_in_its_own_cell_soon_replaces_it(added: str, age_s: float):
+def test_only_a_change_in_its_own_cell_soon_replaces_a_decider(added: str, age_s: float):
     assert seated(POD_0, [added], [])[0].drift.replaced_at_age_s == age_s
 
 

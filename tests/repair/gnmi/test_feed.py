@@ -43,7 +43,9 @@ def until_link_is(feed: Feed, link: str | None) -> None:
 
 
 @pytest.mark.parametrize(("direct", "encoding"), [(False, "json_ietf"), (True, "proto")], ids=["gnmic", "direct"])
-def test_it_follows_changes_and_counters_and_knows_nothing_while_the_server_is_away(scene_of, stack, direct, encoding):
+def test_the_feed_follows_changes_and_counters_and_knows_nothing_while_the_server_is_away(
+    scene_of, stack, direct, encoding
+):
     events = [{"kind": "loss", "switch": TOR, "peer": LEAF, "rate": 0.01}]
     server = GnmiServer(scene_of().fabric, lambda: events, direct=direct)
     with server:

@@ -63,7 +63,7 @@ def test_a_dead_switch_pages_with_one_cause(scene):
     assert describe_fault(stop.claim) == "it is unreachable: it is dead, by the switches' own state"
 
 
-def test_its_silence_says_nothing_of_its_uplinks_if_gnmi_may_cross_them(scene):
+def test_a_switchs_silence_says_nothing_of_its_uplinks_if_gnmi_may_cross_them(scene):
     stop = Stop(scene, DEAD, settings=SETTINGS.model_copy(update={"out_of_band": False}))
     assert stop.paged_after(DEAD, 5) <= 3 and stop.causes == ["fault", "link"]
 
@@ -143,7 +143,7 @@ def test_a_switch_that_is_off_pages_once_the_feed_has_stopped(scene):
     ],
     ids=str,
 )
-def test_with_the_feed_in_trouble_it_pages_in_time_with_every_cause(scene, events, trouble):
+def test_with_the_feed_in_trouble_a_stopped_switch_pages_in_time_with_every_cause(scene, events, trouble):
     stop = Stop(scene, events, trouble)
     assert stop.paged_after(events, 5) <= 3 and len(stop.causes) == 3
 

@@ -92,7 +92,7 @@ def test_a_subinterface_is_not_its_port(switch):
 
 
 @pytest.mark.parametrize("late_s", [7, -1], ids=["lags", "has a clock that is ahead"])
-def test_nothing_is_known_of_a_switch_that(switch, late_s):
+def test_nothing_is_known_of_a_switch_that_lags_or_whose_clock_is_ahead(switch, late_s):
     live(switch, 104, 106, 108, 110, 112, late_s=late_s)
     assert link_of(switch, 112) is None
 

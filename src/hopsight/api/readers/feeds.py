@@ -46,7 +46,7 @@ class AlertFeed:
         return bool(self._to_wake)
 
     def close(self) -> None:
-        """Waiting polls end at once."""
+        """Ends the waiting polls at once."""
         self._closed = True
         self._wake_all()
 
@@ -127,7 +127,7 @@ class AlertFeed:
         return end
 
     def _read_news(self, position: int) -> tuple[list[AlertEvent], int, Lineage, str]:
-        """As `History.alert_news`, with the cursor at the feed's end."""
+        """What `History.alert_news` gives, with the cursor at the feed's end."""
         events, end, lineage = self._history.alert_news(position)
         for at, event in enumerate(events, position + 1):
             self._history.cursors.note(lineage, ALERTS, at, witnesses.of_event(event))
@@ -140,7 +140,7 @@ class AlertFeed:
         self._waiting.clear()
 
     def _wake_some(self) -> None:
-        """A few in each round of the event loop, so that other requests are served in between."""
+        """Wakes a few waiting readers in each round of the event loop, so that other requests are served in between."""
         for _ in range(min(WOKEN_AT_ONCE, len(self._to_wake))):
             _wake(self._to_wake.popleft())
         if self._to_wake:

@@ -13,8 +13,8 @@ ARRIVAL_S = 10.0  # for a whole request, from its first byte; or for the first o
 
 
 class _Parser(httptools.HttpRequestParser):
-    """It stops at an offer of another protocol, and would leave the body unread. So that request is read again,
-    by a new parser, since this one may have been told that the connection closes."""
+    """Reads a request again if it offers another protocol, since httptools stops there and would leave the body unread.
+    A new parser does so, since this one may have been told that the connection closes."""
 
     def __init__(self, protocol: "BoundedProtocol") -> None:
         super().__init__(protocol)

@@ -34,7 +34,8 @@ class UnsentLimit:
         self._bulk_queue = asyncio.Lock()
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        """The answer is sent only after the route has returned, so that it is all that is held meanwhile."""
+        """Serves one request, within the limit on unsent bytes. The answer is sent only after the route has returned,
+        so that it is all that is held meanwhile."""
         if scope["type"] != "http":
             return await self._app(scope, receive, send)
         answer = await self._answer(scope, receive)

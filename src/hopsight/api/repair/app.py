@@ -18,6 +18,6 @@ def with_repair(app: FastAPI) -> FastAPI:
 
 
 async def _refuse(_: Request, error: Exception) -> Response:
-    """The message may quote the request, and so half a surrogate pair."""
+    """Answers 400 or 404. The message may quote the request, and so half a surrogate pair."""
     detail = str(error).encode(errors="replace").decode()
     return JSONResponse({"detail": detail}, 404 if isinstance(error, NotFound) else 400)

@@ -56,7 +56,7 @@ class RepairClient:
         return ImportReport.model_validate(reply.json())
 
     def begin_import(self) -> tuple[str, int]:
-        """Its ID, and the `as_of` for its commit."""
+        """A new import's ID, and the `as_of` for its commit."""
         return secrets.token_hex(8), int(self._as_of("/labels", name="=")["as_of"])
 
     def commit_import(self, import_id: str, as_of: int, asked: ImportCommit) -> None:
@@ -90,7 +90,7 @@ class RepairClient:
         return [*map(Work.model_validate, self._client.ask("GET", "/maintenance", params={"links": True}).json())]
 
     def start_works(self, asked: WorksRequest) -> WorksReport:
-        """Unless it is forced, it raises Conflict if the drain is not safe."""
+        """Starts maintenance. Unless that is forced, it raises Conflict if the drain is not safe."""
         request: dict[str, Any] = {"params": self._as_of("/maintenance"), "json": asked.model_dump()}
         reply = self._client.ask("POST", "/maintenance", 2 * BULK_PATIENCE_S, EVIDENCE_S, **request)
         return WorksReport.model_validate(reply.json())
@@ -101,12 +101,12 @@ class RepairClient:
         )
 
     def verify(self, asked: VerifyRequest) -> VerifyReport:
-        """Returns as it begins."""
+        """Starts a verification, and returns as it begins."""
         reply = self._client.ask("POST", "/verifications", 2 * BULK_PATIENCE_S, json=asked.model_dump())
         return VerifyReport.model_validate(reply.json())
 
     def await_result(self, report: VerifyReport) -> VerifyReport:
-        """It waits out an outage of the API, though not for ever."""
+        """Waits for a verification's result, also through an outage of the API, though not for ever."""
         give_up_at = time.monotonic() + report.seconds + RESULT_OVERDUE_S
         while report.verdict == "running":
             if time.monotonic() > give_up_at:
@@ -120,7 +120,7 @@ class RepairClient:
         return DelayTable.model_validate(self._read("/delay"))
 
     def _read(self, path: str, wait_s: float = 0, /, **query: Any) -> Any:
-        """It is stale only if it is so at every node that answers."""
+        """Gets an answer, which is stale only if it is so at every node that answers."""
         given = {name: value for name, value in query.items() if value is not None}
 
         def is_fresh(reply: Any) -> bool:

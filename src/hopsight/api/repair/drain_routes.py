@@ -53,7 +53,7 @@ async def drain_check(node: Node, parts: Named, request: Request) -> DrainReport
 async def _await_evidence(
     node: ApiNode, parts: list[str], request: Request, asked_at: float
 ) -> tuple[DrainReport, Members]:
-    """It holds no turn while it waits for probes."""
+    """Waits for new probes to settle a drain check, and holds no turn meanwhile."""
     members: Members = UNKNOWN
     if members_near := node.repairs.members_near:
         async with QUESTIONS.turn(request):
@@ -122,12 +122,13 @@ async def start_works(node: Node, asked: WorksRequest, caller: Caller, as_of: As
 
 
 def _may_prove_safe(node: ApiNode, report: DrainReport) -> bool:
-    """For a report that was made without waiting for probes or for link states."""
+    """Whether waiting for probes or for link states could show the drain to be safe."""
     return report.verdict == "safe" or (report.verdict == "unknown" and node.repairs.members_near is not None)
 
 
 async def _confirmed(node: ApiNode, report: DrainReport, request: Request, asked_at: float) -> DrainReport:
-    """The maintenance has begun, so no failure to judge it may read as a refusal."""
+    """Judges a drain whose maintenance has just begun. The maintenance has begun, so no failure to judge it may read as
+    a refusal."""
     try:
         return (await _await_evidence(node, report.parts, request, asked_at))[0]
     except (HTTPException, LedgerUnavailable, NotFound, BadQuestion):

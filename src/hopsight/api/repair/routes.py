@@ -140,7 +140,7 @@ def _none_of(unknown: list[str]) -> str:
 
 
 async def _arrival() -> float:
-    """Taken before the request waits for its turn."""
+    """When the request arrived, before it waited for its turn."""
     return time.monotonic()
 
 

@@ -26,7 +26,8 @@ UNSTAMPED = (
 
 
 def capture_of(firing: AlertEvent, seals: Mapping[int, Seal | None], sites: Mapping[int, Site]) -> bytes | None:
-    """`seals` is by batch, and `sites` by the topology of their plans. None if no probe can be rebuilt."""
+    """The pcapng of an alert's probes. `seals` is by batch, and `sites` by the topology of their plans. None if no
+    probe can be rebuilt."""
     frames, rebuilt, caveat = list[pcapng.Frame](), 0, ""
     for probe in firing.evidence:
         probe_id = int(probe.probe_id)
@@ -43,7 +44,7 @@ def capture_of(firing: AlertEvent, seals: Mapping[int, Seal | None], sites: Mapp
 
 
 def _is_in(plan: Plan, probe_id: int) -> bool:
-    """Not so if its prober died before it had reported the round."""
+    """Whether the plan has that probe. It does not if the prober died before it had reported the round."""
     return probe_id - batch_of(probe_id) < plan.count
 
 
@@ -83,7 +84,8 @@ def _frame(source: int, destination: int, packet: bytes) -> bytes:
 
 
 def _reset_for(syn: bytes) -> bytes:
-    """It keeps the DSCP and clears the ECN bits. The flow label that a host would choose is not known."""
+    """The reset that answers a SYN, with the same DSCP and no ECN bits. The flow label that a host would choose is not
+    known."""
     layout = layout_of(syn)
     source_port, closed_port, sequence = struct.unpack_from("!HHI", syn, layout.header_bytes)
     addresses = syn[layout.destination_at : layout.header_bytes] + syn[layout.source_at : layout.destination_at]

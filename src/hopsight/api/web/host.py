@@ -18,7 +18,7 @@ NO_ANALYSIS = "hopsight cannot say: this api node has no ledger or no fresh anal
 
 
 def notices_about(picture: Picture, host: str, nics: list[Nic]) -> list[Notice]:
-    """Those that name it; and those of its ToRs, but for the ones that are only about other servers."""
+    """The notices that name the host; and those of its ToRs, except the ones that are only about other servers."""
     tors, addresses = {nic.switch for nic in nics}, {nic.address for nic in nics}
     return [
         n

@@ -59,7 +59,7 @@ class TopologyIndex:
         ]
 
     def search(self, text: str) -> list[Match]:
-        """By a probe's ID, an address, or any part of a name. Exact matches come first."""
+        """Searches by a probe's ID, an address, or any part of a name. Exact matches come first."""
         text, fabric = text.strip().lower(), self.fabric
         found: list[tuple[str, str, bool]] = []
         key = keys_of(fabric, [text])

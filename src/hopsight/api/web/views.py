@@ -126,7 +126,8 @@ class Views:
         )
 
     def _alerts_naming(self, number: int) -> list[Alert]:
-        """A link's alert is filed under one end, and a group's under one switch. Each is the others' too."""
+        """The latest alerts that name this switch. A link's alert is filed under one end, and a group's under one
+        switch. Each is the others' too."""
         fabric, last = self.topology_index.fabric, self.alerts.last
         name, near = fabric.names[number], {fabric.names[n] for n in (*fabric.above[number], *fabric.below[number])}
         others = (last[switch] for switch in sorted(near.union(self.alerts.open) - {name}) if switch in last)
@@ -134,7 +135,7 @@ class Views:
         return sorted(found, key=lambda alert: alert.state == "resolved")
 
     def host(self, host: str, labels: Labels, others: Iterable[happening.Happening]) -> HostView | None:
-        """Its verdict is that of `between`. `others` is all that now holds besides the alerts."""
+        """A host's page, whose verdict is that of `between`. `others` is all that now holds besides the alerts."""
         if not (nics := self.topology_index.nics_of(host)):
             return None
         picture, numbers, tors = self.picture, self.topology_index.fabric.number, {nic.switch for nic in nics}
@@ -196,7 +197,7 @@ class Views:
         )
 
     def _affected(self, claim: AlertEvent) -> str:
-        """If the alert does not say: those underneath, which above the ToRs is only an upper bound."""
+        """The servers that an alert affects; if it does not say, those underneath, which above the ToRs is a bound."""
         if claim.servers_affected is not None:
             return describe_servers(claim.servers_affected)
         fabric = self.topology_index.fabric
@@ -217,8 +218,8 @@ def _happening(event: AlertEvent) -> Happening:
 
 
 def _hop_before_harm(probe: Evidence) -> int:
-    """That of its last copy, or the near end of the alert's link. A port may copy a packet as it comes in and then drop
-    it; or drop one that was to go out, together with the copy that was made as it entered the switch."""
+    """The hop of a probe's last copy, or the near end of the alert's link. A port may copy a packet as it comes in and
+    then drop it; or drop one that was to go out, together with the copy that was made as it entered the switch."""
     last = probe.last_point // 2
     if not probe.link or probe.link[0] == probe.last_seen:
         return last
@@ -226,7 +227,7 @@ def _hop_before_harm(probe: Evidence) -> int:
 
 
 def ladders_of(evidence: list[Evidence]) -> list[Ladder]:
-    """One for each path and boundary, the one with most probes first."""
+    """A ladder for each path and boundary, the one with most probes first."""
     ladders: dict[tuple, Ladder] = {}
     for probe in evidence:
         path, turn = probe.path, outward_hops(probe)

@@ -27,7 +27,7 @@ StoredRejected = Annotated[Rejected, BeforeValidator(lambda items: items[: len(R
 
 
 class Spilled(NamedTuple):
-    """All of a switch's events from a position on wait too, and are not listed."""
+    """Stands for a switch's events from a position on, which wait too and are not listed."""
 
     after: int
     events: int
@@ -77,7 +77,7 @@ def _decode(value: bytes) -> Progress:
 
 
 class Deliveries:
-    """Thread-safe. Any method may raise LedgerUnavailable."""
+    """Each webhook's progress, in the ledger. Thread-safe. Any method may raise LedgerUnavailable."""
 
     def __init__(self, etcd: Etcd) -> None:
         self._etcd = etcd
@@ -115,14 +115,14 @@ class Deliveries:
         self._write(webhook, first, self._etcd.deadline())
 
     def claim(self, webhook: str, seen: Progress) -> Progress | None:
-        """None if anything has changed since `seen`."""
+        """Claims the right to send the next event; None if anything has changed since `seen`."""
         claim = seen.model_copy(update={"claimed": secrets.token_hex(8), "writes": seen.writes + 1})
         return claim if self._write(webhook, claim, self._etcd.deadline()) else None
 
     def release(self, webhook: str, claim: Progress, changes: dict[str, object]) -> None:
-        """If the claim was taken over, the changes count only where nothing else has changed. So a position never
-        goes back, and two nodes whose attempts are slow do not undo each other's for ever. The claim is kept if the
-        changes have it as `claimed`."""
+        """Ends a claim, and writes the changes. If the claim was taken over, the changes count only where nothing else
+        has changed. So a position never goes back, and two nodes whose attempts are slow do not undo each other's for
+        ever. The claim is kept if the changes have it as `claimed`."""
         now: Progress | None = claim
         while now and now.generation == claim.generation:
             is_as_claimed = now.model_dump(exclude={"claimed"}) == claim.model_dump(exclude={"claimed"})

@@ -16,7 +16,7 @@ from hopsight.ledger.etcd.calls import get, get_under
 
 
 def unlisted_events(config: Config, damaged: list[str]) -> Iterator[AlertEvent]:
-    """Those in the ledger's own files that it does not list, by position. The feed may have some of them too.
+    """The events in the ledger's own files that it does not list, by position. The feed may have some of them too.
 
     Adds the names of files that cannot be read to `damaged`. Raises ArchiveUnavailable.
     """

@@ -47,7 +47,7 @@ class AlertMover:
         self.holes: dict[int, str] = {}  # by a page's end, a sentence for each that has no copy left; replaced whole
 
     def step(self) -> None:
-        """Raises LedgerUnavailable."""
+        """Compacts an etcd that has only hopsight's keys, when that is due. Raises LedgerUnavailable."""
         stop_at = time.monotonic() + WORK_S
         while self._move_page() and time.monotonic() < stop_at:
             pass
@@ -70,7 +70,8 @@ class AlertMover:
         return True
 
     def _pack_filed_pages(self, stop_at: float) -> None:
-        """Release 0.2.0 kept no copy of the pages that it moved."""
+        """Copies archived pages of alerts back into the ledger. Release 0.2.0 kept no copy of the pages that it
+        moved."""
         generation, listed, packs = self._etcd.read(
             get(keys.GENERATION), get_under(keys.ALERTS_FILE), get_under(keys.ALERTS_PACK, keys_only=True)
         )
@@ -93,7 +94,7 @@ class AlertMover:
         return all(self._etcd.txn(unchanged, [write]).succeeded for write in writes)
 
     def _move_page(self) -> bool:
-        """False if none is due, or another mover was first."""
+        """Moves the oldest page. False if none is due, or another mover was first."""
         moved, counter = self._etcd.read(get(keys.ALERTS_MOVED), get(keys.ALERT_COUNTER))
         end = (start := keys.number_held(moved)) + PAGE
         if end + KEPT_PAGES * PAGE > times_written(counter):
@@ -132,7 +133,7 @@ def _positions(summary: Message) -> Iterator[int]:
 
 
 def _deletions(positions: list[int]) -> Iterator[Message]:
-    """One for each stretch."""
+    """A deletion for each stretch of those positions."""
     for _, stretch in groupby(enumerate(positions), lambda pair: pair[1] - pair[0]):
         within = [position for _, position in stretch]
         yield delete_range(keys.numbered(keys.ALERT, within[0]), keys.numbered(keys.ALERT, within[-1] + 1))

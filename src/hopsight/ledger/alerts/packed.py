@@ -24,12 +24,12 @@ def writes_of(after: int, lines: list[bytes]) -> list[Message]:
 
 
 def read_of(first: int, last: int) -> Message:
-    """For the packs that hold those positions."""
+    """The read of the packs that hold those positions."""
     return get(_key_of(first), range_end=_key_of(last) + b"\0")
 
 
 def lines_in(packs: Iterable[Message]) -> dict[int, bytes]:
-    """By position. Raises LedgerUnavailable if one is damaged."""
+    """The packs' events as lines of JSON, by position. Raises LedgerUnavailable if one is damaged."""
     return {
         position: line
         for pack in packs

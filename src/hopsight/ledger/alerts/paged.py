@@ -39,7 +39,7 @@ def _above(seqs: Mapping[str, int], others: Mapping[str, int]) -> dict[str, int]
 
 
 def _at_first(ledger: Ledger, alerts: AlertState) -> dict[str, int]:
-    """Nothing is owed for the alerts that ended before there was a record."""
+    """The first record, in which nothing is owed for the alerts that have already ended."""
     ended = {switch: last.seq for switch, last in ledger.latest_alerts().items() if last.state == "resolved"}
     known = {switch: alert.last.seq for switch, alert in alerts.last.items()}
     return ended | known | {switch: alerts.last[switch].fired.seq - 1 for switch in alerts.open}

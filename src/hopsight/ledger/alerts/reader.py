@@ -47,7 +47,7 @@ class AlertReader:
         return alerts
 
     def _brought_up_to_date(self, known: AlertState) -> AlertState | None:
-        """None if that takes more than one read, or the ledger may have lost some of what is known."""
+        """The state with the newer events; None if that takes several reads, or the ledger may have lost known ones."""
         if not known.cursor:
             events, end, lineage = self._ledger.alert_news(0 if self._was_empty else PAST_ANY_END)
             self._was_empty |= not end
@@ -66,7 +66,7 @@ class AlertReader:
         return self._summaries_in(lineage).events_between(position, min(position + limit, end_of_page(position + 1)))
 
     def thinned(self, alerts: AlertState, now: float) -> AlertState:
-        """Without the alerts that ended long ago, so that a node does not grow with its age. For one thread only."""
+        """The state without alerts that ended long ago, so that a node does not grow. Call it from one thread only."""
         before, noted_at = self._noted
         if before.lineage.current != alerts.lineage.current or not 0 < before.cursor <= alerts.cursor:
             self._noted = alerts, now
@@ -76,14 +76,14 @@ class AlertReader:
         return alerts
 
     def summarize(self, alerts: AlertState) -> None:
-        """For the next node that starts. It costs nothing until another page is full."""
+        """Writes a summary for the next node that starts. It costs nothing until another page is full."""
         reached = self._summaries_in(alerts.lineage), alerts.cursor // PAGE
         if reached != self._summarized:
             reached[0].summarize(alerts.cursor)
             self._summarized = reached
 
     def with_past(self, alerts: AlertState, switch: str) -> AlertState:
-        """With that switch's latest alerts, however long ago they ended; or with the reason why it is `lacking`."""
+        """The state with that switch's latest alerts, however old; or with the reason why it is `lacking`."""
         try:
             past = _past_events(self._summaries_in(alerts.lineage), switch, self._left_out_to(alerts))
         except (ArchiveUnavailable, AlertHole) as trouble:
@@ -116,7 +116,7 @@ class AlertReader:
             yield switch, replace(own, lacking=lacking)
 
     def may_list(self, alerts: AlertState, probe_id: int) -> Iterator[AlertEvent]:
-        """Among them is every event that lists the probe."""
+        """Yields every event that lists the probe, and perhaps others."""
         summaries, indexed = self._summaries_in(alerts.lineage), alerts.cursor // PAGE * PAGE
         yield from summaries.events_at(summaries.may_list(probe_id, indexed))
         yield from self._ledger.alerts_after(indexed, PAGE)
@@ -142,7 +142,7 @@ class AlertReader:
 
 @functools.lru_cache(CACHED_SWITCHES)
 def _past_events(summaries: AlertSummaries, switch: str, position: int) -> list[AlertEvent]:
-    """Those of as many alerts as a state keeps, the newest first."""
+    """A switch's events, the newest first, for as many alerts as a state keeps."""
     events, alerts = [], 0
     for event in summaries.events_at(summaries.positions_of(switch, position)[::-1]):
         events.append(event)

@@ -32,12 +32,13 @@ def first_labels(etcd: Etcd, offers: Sequence[tuple[Mapping[str, str], dict[str,
 
 
 def stored_labels(etcd: Etcd) -> list[dict[str, str]]:
-    """A warning's are among them until it has been resolved. Raises LedgerUnavailable."""
+    """The routing labels of every stored page and warning. A warning's are among them until it has been resolved.
+    Raises LedgerUnavailable."""
     return [codec.from_json(Routed, each.value).labels for each in etcd.read(get_under(keys.ROUTED))[0]]
 
 
 def forget_labels(etcd: Etcd, ended: Sequence[Mapping[str, str]]) -> None:
-    """For warnings, whose own labels are used again."""
+    """Forgets the routing labels of warnings that have ended, since a warning's own labels are used again."""
     for start in range(0, len(ended), MAX_TXN_OPS):
         etcd.write(*(delete(_key(own)) for own in ended[start : start + MAX_TXN_OPS]))
 

@@ -38,7 +38,7 @@ class Alert:
 
     @property
     def claim(self) -> AlertEvent:
-        """What it says now of the fault."""
+        """What the alert says now of the fault."""
         return next((event for event in reversed(self.events) if event.state in CLAIMS), self.fired)
 
     @property
@@ -77,7 +77,7 @@ class Alert:
 
     @property
     def stood(self) -> list[AlertEvent]:
-        """Its claims, but for any that was only vague: the next put as much loss on a part not named before."""
+        """The alert's claims, except any that was only vague: the next put as much loss on a part not named before."""
         claims = [event for event in self.events if event.state in CLAIMS] or [self.fired]
         stood, named = claims[-1:], set[tuple]()
         for claim, after in pairwise(claims):
@@ -89,7 +89,7 @@ class Alert:
 
     @property
     def acknowledgement(self) -> AlertEvent | None:
-        """None if nobody has taken it since it was raised."""
+        """The alert's acknowledgement; None if nobody has taken it since it was raised."""
         since = self.raised.seq
         return next((event for event in self.events if event.state == "acknowledged" and event.seq > since), None)
 
@@ -138,7 +138,7 @@ class AlertState:
         return AlertState(cursor, last, still_open, earlier, self.lineage, *positions)
 
     def renumbered(self, positions: list[int], cursor: int) -> "AlertState":
-        """For a state that was made of only the events at those positions."""
+        """Gives the feed's positions to a state that was made of only the events at those positions."""
         claimed, fired = ({name: positions[n - 1] for name, n in of.items()} for of in (self.claimed, self.fired))
         last = {switch: Alert(alert.events, positions[alert.position - 1]) for switch, alert in self.last.items()}
         earlier = {
@@ -177,7 +177,7 @@ class AlertState:
         return event.switch in self.last and self.last[event.switch].last == event
 
     def alerts_of(self, switch: str) -> list[Alert]:
-        """The newest first."""
+        """A switch's alerts, the newest first."""
         return [self.last[switch], *reversed(self.earlier.get(switch, ()))] if switch in self.last else []
 
     def worst_first(self) -> list[Alert]:

@@ -48,7 +48,7 @@ class _Index(NamedTuple):
 
 
 class AlertSummaries:
-    """For one generation of the ledger. Thread-safe. Any method may raise LedgerUnavailable."""
+    """The summaries of one generation of the ledger. Thread-safe. Any method may raise LedgerUnavailable."""
 
     def __init__(self, etcd: Etcd, lineage: Lineage, files: AlertFiles | None = None) -> None:
         self.lineage, self._etcd, self._files = lineage, etcd, files
@@ -72,7 +72,7 @@ class AlertSummaries:
         self._open_after(position // PAGE * PAGE)
 
     def positions_of(self, switch: str, position: int) -> list[int]:
-        """Of the switch's events in the full pages up to there."""
+        """The positions of the switch's events in the full pages up to `position`."""
         pages = (index.switches for index in self._indexes_to(position))
         return (1 + np.flatnonzero(np.concatenate([np.zeros(0, np.int64), *pages]) == hash(switch))).tolist()
 
@@ -104,7 +104,7 @@ class AlertSummaries:
         )
 
     def _moved(self, positions: Sequence[int]) -> list[AlertEvent]:
-        """They are all in one page, in order. Its file is read only if the ledger has no copy."""
+        """Reads moved events, which must be in order and of one page, from the ledger's copy or else from the file."""
         listing = get(keys.numbered(keys.ALERTS_FILE, end_of_page(positions[0])))
         packs, listed = self._read(packed.read_of(positions[0], positions[-1]), listing)
         if (kept := packed.lines_in(packs)).keys() >= set(positions):
@@ -133,7 +133,7 @@ class AlertSummaries:
         return [event.value for event in stored]
 
     def _open_without_summaries(self, end: int) -> Positions | None:
-        """As `_open_after`, for a page near the feed's end. None if a summary is near, so that that is quick."""
+        """Works out the open alerts at a page near the feed's end. None if a summary is near, so that that is quick."""
         if (
             end <= FEW_PAGES * PAGE
             or self._read(between(keys.ALERTS_OPEN, end - FEW_PAGES * PAGE, end, keys_only=True))[0]
@@ -148,7 +148,7 @@ class AlertSummaries:
         return open_before(self.events_between(end, last), latest, earlier)
 
     def _open_after(self, end: int) -> Positions:
-        """`end` is that of a page."""
+        """The open alerts' positions after `end`, which is that of a page."""
         if not end:
             return {}
         if stored := self._read(get(keys.numbered(keys.ALERTS_OPEN, end)))[0]:

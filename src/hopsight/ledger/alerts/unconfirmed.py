@@ -7,8 +7,9 @@ from hopsight.ledger.client import Ledger
 
 
 def join(ledger: Ledger, events: Sequence[AlertEvent]) -> None:
-    """An event is passed over if the ledger has it, or something newer. Otherwise it takes its switch's next `seq`,
-    which is lower after a restore. Raises LedgerUnavailable."""
+    """Appends to the ledger the events that were decided while it was away. An event is passed over if the ledger has
+    it, or something newer. Otherwise it takes its switch's next `seq`, which is lower after a restore. Raises
+    LedgerUnavailable."""
     latest = ledger.latest_alerts() if events else {}
     for event in events:
         last = latest.get(event.switch)

@@ -29,7 +29,7 @@ def _digest(text: bytes) -> str:
 
 
 class AlertFiles:
-    """Thread-safe. Any method may raise LedgerUnavailable."""
+    """Writes and reads the files of old alert events. Thread-safe. Any method may raise LedgerUnavailable."""
 
     def __init__(self, index: ArchiveIndex) -> None:
         self._index = index
@@ -70,13 +70,13 @@ class AlertFiles:
 
 
 def owners_by_name(archive: Archive) -> dict[str, str]:
-    """Of every ledger's files, by their first position."""
+    """The owner of each file of alerts, for every ledger, in the order of the files' first positions."""
     found = filter(None, map(_NAME.fullmatch, archive.files_in("alerts")))
     return {name[0]: name[2] or UNSIGNED for name in sorted(found, key=lambda name: (int(name[1]), name[0]))}
 
 
 def intact_lines(archive: Archive, name: str) -> list[bytes]:
-    """Empty if the file is missing or damaged."""
+    """A file's lines; none if it is missing or damaged."""
     try:
         text = zstandard.decompress(archive.read_file(name) or b"")
     except (zstandard.ZstdError, MemoryError):

@@ -12,7 +12,7 @@ from hopsight.ledger.etcd.calls import Etcd, Message, get, holds_less_than, put,
 
 
 def read(etcd: Etcd) -> float | None:
-    """In seconds, like a Unix time. None until an archiver has run."""
+    """The archive's clock in seconds, like a Unix time. None until an archiver has run."""
     (stored,) = etcd.read(get(keys.ARCHIVE_CLOCK))
     return keys.number_held(stored) / 1000 if stored else None
 
@@ -23,7 +23,7 @@ def is_before(moment: float) -> Message:
 
 
 class ArchiveClock:
-    """For one archiver. Each counts by itself and the furthest stands, so two do not make it run twice as fast."""
+    """One archiver's clock. Each counts by itself and the furthest stands, so two do not make it run twice as fast."""
 
     def __init__(self, etcd: Etcd, longest_step_s: float) -> None:
         self._etcd, self._longest_step_s = etcd, longest_step_s
@@ -41,7 +41,8 @@ class ArchiveClock:
         return self._now
 
     def _set(self) -> None:
-        """Files from before there was such a clock go by their wall clock's time, so it starts at the newest."""
+        """Starts the archive's clock. Files from before there was such a clock go by their wall clock's time, so it
+        starts at the newest."""
         (newest,) = self._etcd.read(get(keys.LAST_SEGMENT))
         start = min([time.time(), *(codec.from_json(Segment, entry.value).archived_at for entry in newest)])
         self._etcd.txn([written(keys.ARCHIVE_CLOCK, 0)], [put(keys.ARCHIVE_CLOCK, _value(start))])

@@ -92,7 +92,7 @@ class Segment(BaseModel, frozen=True, serialize_by_alias=True):
         return any(low <= batch <= high for low, high in self.spans)
 
     def is_older_than(self, days: float, now: float) -> bool:
-        """`now` is by the archive's clock."""
+        """Whether the file is that old. `now` is by the archive's clock."""
         return now - (self.archived_at if self.kept_from is None else self.kept_from) >= days * SECONDS_PER_DAY
 
 
@@ -126,7 +126,7 @@ def _folder_of(identity: str) -> str:
 
 
 class Archive:
-    """Thread-safe. Its methods raise ArchiveUnavailable."""
+    """Reads and writes the archive's files. Thread-safe. Its methods raise ArchiveUnavailable."""
 
     def __init__(self, settings: config.Archive, on_damaged_folder: Callable[[str], object] = lambda _: None) -> None:
         self.location, self._on_damaged_folder = settings.url or str(settings.path.absolute()), on_damaged_folder
@@ -206,7 +206,7 @@ class Archive:
 
     @_as_archive_trouble
     def write_file(self, identity: str, name: str, data: bytes) -> None:
-        """Its name is fixed, so if the file system has damaged that place, it goes to a spare one."""
+        """Writes a file under its fixed name, or to a spare place if the file system has damaged that one."""
         try:
             self._put(identity, name, data)
         except OSError as error:
@@ -216,7 +216,7 @@ class Archive:
 
     @_as_archive_trouble
     def read_file(self, name: str) -> bytes | None:
-        """None if it is missing, or its disk cannot read it."""
+        """A file's bytes; None if it is missing, or its disk cannot read it."""
         files, root = self._store
         for place in (name, _SPARE + name):
             with _unless_missing_or_damaged(), files.open_input_file(f"{root}/{place}") as file:
@@ -230,7 +230,7 @@ class Archive:
 
     @_as_archive_trouble
     def remove_file(self, name: str) -> None:
-        """One that the file system has damaged cannot be deleted, and must not keep all later ones too."""
+        """A file that the file system has damaged cannot be deleted, and must not keep all later ones too."""
         for place in (name, _SPARE + name):
             with _unless_missing_or_damaged():
                 self._delete(place)
@@ -240,7 +240,8 @@ class Archive:
 
     @_as_archive_trouble
     def note_clock(self, identity: str, now: float) -> None:
-        """A full archive may have no room even for this, and must still drop its files."""
+        """Records the clock's time in the archive itself. A full archive may have no room even for this, and must still
+        drop its files."""
         earlier, now_ms = self._clocks(identity), math.ceil(now * 1000)
         with contextlib.suppress(OSError):
             self._put(identity, f"{_folder_of(identity)}/{_CLOCK}{now_ms}", b"")

@@ -19,13 +19,13 @@ class Expired(Exception):
 
 
 def as_read(key: bytes, stored: Sequence[Message]) -> Message:
-    """True while the key is as it was read. Once it has been put again, this is never true again."""
+    """A condition that holds while the key is as it was read. Once it has been put again, this is never true again."""
     revision = stored[0].mod_revision if stored else 0
     return rpc.Compare(key=key, target=rpc.Compare.MOD, result=rpc.Compare.EQUAL, mod_revision=revision)
 
 
 class ArchiveIndex:
-    """Thread-safe. Any method may raise LedgerUnavailable."""
+    """The ledger's index of the archive. Thread-safe. Any method may raise LedgerUnavailable."""
 
     def __init__(self, config: Config, etcd: Etcd) -> None:
         self.archive = Archive(config.archive)
@@ -62,7 +62,8 @@ class ArchiveIndex:
         return not self._needs_two and self.found(api)
 
     def _refuse_if_in_use(self) -> None:
-        """Two ledgers keep their files apart, but a reader of the folder itself would count both."""
+        """Refuses an archive to which another ledger has just written. Two ledgers keep their files apart, but a reader
+        of the folder itself would count both."""
         if any(self._etcd.read(get(keys.LAST_SEGMENT, keys_only=True), get(keys.LOST, keys_only=True))):
             return  # the files may be its own
         if any(abs(time.time() - file.archived_at) < self._quiet_s for file in self.archive.segments()):
@@ -72,11 +73,11 @@ class ArchiveIndex:
             )
 
     def own_id(self) -> str:
-        """For the name of a new file."""
+        """This ledger's ID, for the name of a new file."""
         return owners.own_id(self._etcd)
 
     def owned_ids(self, api: str) -> set[str]:
-        """Those of the files that are this ledger's. That node's folder and the ledger then both have them all."""
+        """The IDs in the names of this ledger's files. That node's folder and the ledger then both have them all."""
         return owners.reconcile(self._config, self._etcd, api)
 
     def give_up(self) -> None:
@@ -128,7 +129,7 @@ class ArchiveIndex:
             raise
 
     def holes(self) -> list[Message]:
-        """Oldest first. Each value is a sentence."""
+        """The records of lost files, oldest first. Each value is a sentence."""
         return list(self._etcd.read(get_under(keys.HOLE))[0])
 
     def forget(self, hole: Message) -> None:

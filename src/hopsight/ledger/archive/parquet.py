@@ -49,7 +49,7 @@ def is_intact(name: str, data: bytes) -> bool:
 
 
 def _checksum(name: str, data: bytes | bytearray) -> tuple[slice, bytes]:
-    """Its place in the file, and its value. It covers the name too, so that no file can pass for another."""
+    """The checksum's place in the file, and its value. It covers the name too, so that no file can pass for another."""
     start = data.rfind(_CHECKSUM_LABEL) + len(_CHECKSUM_LABEL)
     place, digest = slice(start, start + _CHECKSUM_DIGITS), hashlib.sha256(name.encode())
     digest.update(memoryview(data)[: place.start])
@@ -58,13 +58,13 @@ def _checksum(name: str, data: bytes | bytearray) -> tuple[slice, bytes]:
 
 
 def time_of(data: pa.Buffer) -> pa.Scalar | None:
-    """Its `archived_at`, which is the same in every row. None if it has no rows."""
+    """A file's `archived_at`, which is the same in every row. None if it has no rows."""
     times = pq.ParquetFile(pa.BufferReader(data)).read(["archived_at"], use_threads=False)["archived_at"]
     return times[0] if len(times) else None
 
 
 def seals_from(data: bytes | pa.Buffer, row: int) -> Iterator[Seal]:
-    """To the file's end, decoded as they are asked for."""
+    """The seals from that row to the file's end, decoded as they are asked for."""
     file = pq.ParquetFile(pa.BufferReader(data))
     first_group, skipped = divmod(row, SEALS_PER_ROW_GROUP)
     for group in range(first_group, file.num_row_groups):

@@ -39,7 +39,7 @@ def table_of(
         def scanner(
             self, columns: list[str] | None = None, filter: ds.Expression | None = None, **_: object
         ) -> SimpleNamespace:
-            """With only the two ways to read one that are used."""
+            """A scanner with only the two methods that are used."""
             names = schema.names if columns is None else columns
             files = _read_ahead(pool, read, [fragment.path for fragment in self.get_fragments(filter)])
             batches = (batch for file in files for batch in decode(file, names, filter))

@@ -70,7 +70,8 @@ def _target(address: str) -> str:
 
 
 class Connection:
-    """Thread-safe. Its calls raise CallFailed; unless that is a refusal or a timeout, it is then of no more use."""
+    """A connection to one member. Thread-safe. Its calls raise CallFailed; unless that is a refusal or a timeout, it is
+    then of no more use."""
 
     def __init__(self, address: str, tls: Credentials, *, ends_at_a_cut: bool = False) -> None:
         self._address, target = address, _target(address)
@@ -78,7 +79,7 @@ class Connection:
         self._channel = grpc.secure_channel(target, tls, options) if tls else grpc.insecure_channel(target, options)
 
     def close(self) -> None:
-        """Also ends a call that another thread is waiting on."""
+        """Closes the connection, which also ends a call that another thread is waiting on."""
         self._channel.close()
 
     def reply(self, path: str, request: bytes, timeout_s: float) -> bytes:

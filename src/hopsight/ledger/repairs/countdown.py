@@ -33,7 +33,7 @@ class Note(BaseModel):
 
 
 class Countdown:
-    """For one thread of one api node."""
+    """One api node's countdown, for use by one thread."""
 
     def __init__(self, etcd: Etcd, node: str) -> None:
         self._etcd, self._key = etcd, keys.named(keys.MAINTENANCE_LEFT, node)
@@ -42,7 +42,7 @@ class Countdown:
         self._boot = BOOT_ID.read_text().strip()
 
     def tick(self, is_clock_shared: bool = False) -> None:
-        """Raises LedgerUnavailable."""
+        """Counts down each maintenance, and ends those whose time is up. Raises LedgerUnavailable."""
         prefixes = keys.MAINTENANCE, keys.LINK_MAINTENANCE, keys.MAINTENANCE_LEFT
         reads = *map(get_under, prefixes), get(keys.GENERATION), get(keys.ALERT_COUNTER)
         switches, links, noted, current, alerts = self._etcd.read(*reads)
@@ -77,5 +77,5 @@ class Countdown:
 
 
 def _span_of(work: Work) -> str:
-    """The same for the parts of one request."""
+    """A key that the parts of one request for maintenance share."""
     return f"{work.at}+{work.for_s}"

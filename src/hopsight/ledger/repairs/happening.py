@@ -115,6 +115,6 @@ class Packed(NamedTuple):
         return (Happening(*msgpack.unpackb(self.rows[row], use_list=False)[: len(Happening._fields)]) for row in rows)
 
     def ending_at(self, names: set[int]) -> Iterator[Happening]:
-        """Among them is each with a place that is one of those switches, or a link to one of those peers."""
+        """Yields each happening at one of those switches or on a link to one of those peers, and perhaps others."""
         is_wanted = map(names.__contains__, self.places["far_end"].tolist())
         return self.unpacked(dict.fromkeys(compress(self.places["row"].tolist(), is_wanted)))

@@ -53,12 +53,12 @@ class _Pending(NamedTuple):
         return cls(record, stored[0].mod_revision, as_read(keys.LABEL_IMPORT, stored))
 
     def replaces(self, name: str, written_at: int) -> bool:
-        """Whether it has yet to be settled in that label's record, which is of that revision."""
+        """Whether the import has yet to be settled in that label's record, which is of that revision."""
         return name.partition("=")[0] in self.record.keys and written_at < self.revision
 
 
 class LabelStore:
-    """Thread-safe. Any method may raise LedgerUnavailable."""
+    """Reads and writes the labels. Thread-safe. Any method may raise LedgerUnavailable."""
 
     def __init__(self, etcd: Etcd) -> None:
         self._etcd, self._lock = etcd, threading.Lock()
@@ -75,7 +75,8 @@ class LabelStore:
         return self.known
 
     def _catch_up(self) -> bool:
-        """False if a record was written again before it was fetched: the others may be from before an import."""
+        """Fetches the changed records. False if one was written again meanwhile: the others may be from before an
+        import."""
         listings = (get_under(prefix, keys_only=True) for prefix in (keys.LABEL, keys.LABEL_STAGED))
         stamp, generation, stored_import, own, staged = self._etcd.read(
             get(keys.LABELS_CHANGED), get(keys.GENERATION), get(keys.LABEL_IMPORT), *listings
@@ -94,8 +95,8 @@ class LabelStore:
         return is_whole
 
     def write(self, label: Label, since: int) -> bool:
-        """False if it was given other hosts after the revision `since`. That stands, since this request may have been
-        held up; and so a label that is removed leaves a record for a while."""
+        """Writes a label; False if it was given other hosts after the revision `since`. That stands, since this request
+        may have been held up; and so a label that is removed leaves a record for a while."""
         settled = None
         while True:
             stored_import, stored, changes = self._etcd.read(get(keys.LABEL_IMPORT), *_reads_of(label.name))
@@ -115,7 +116,7 @@ class LabelStore:
         return since > 0 and label.hosts == (standing.hosts if standing else ())  # undated, it is no repeat
 
     def stage(self, label: Label, import_id: str) -> None:
-        """For `commit_import`."""
+        """Stores a label where it counts only after `commit_import`."""
         _checked(label.name, _records_for(label, *self._etcd.read(*_reads_of(label.name))))
         self._etcd.write(put(keys.named(_staged_in(import_id), label.name), codec.encode_model(label)))
 
@@ -143,7 +144,7 @@ class LabelStore:
                 return bool(reply.succeeded)
 
     def settle_import(self, within_s: float = math.inf) -> None:
-        """That which is pending, if any."""
+        """Moves the labels of the pending import, if there is one, into their own records."""
         give_up_at = time.monotonic() + within_s
         while pending := _Pending.of(*self._etcd.read(get(keys.LABEL_IMPORT))):
             prefix = _staged_in(pending.record.id)
@@ -158,7 +159,8 @@ class LabelStore:
             self._etcd.txn([pending.as_read], [delete(keys.LABEL_IMPORT), delete_under(prefix), _new_stamp()])
 
     def _settle(self, pending: _Pending, names: Sequence[str]) -> None:
-        """A label that the import lacks is removed. What `read` gives stays the same."""
+        """Writes a committed import into those labels' own records. A label that the import lacks is removed. What
+        `read` gives stays the same."""
         record, prefix = pending.record, _staged_in(pending.record.id)
         dated = {"at": record.at, "imported_in": pending.revision}
         while True:
@@ -209,7 +211,7 @@ class LabelStore:
 
 
 def _in_force(pending: _Pending | None, own: Iterable[Message], staged: Iterable[Message]) -> list[Message]:
-    """Of the labels' own records and the staged ones, those that say which hosts have a label now."""
+    """The records, own or staged, that say which hosts have a label now."""
     if not pending:
         return [*own]
     prefix, named = _staged_in(pending.record.id), ((keys.name_in(keys.LABEL, entry.key), entry) for entry in own)

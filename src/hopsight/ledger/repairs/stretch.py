@@ -57,7 +57,7 @@ class Stretch:
         return replace(self, switches=self.switches.copy(), happenings=dict(self.happenings))
 
     def widened(self, width: int) -> "Stretch":
-        """As a part of the longer stretch in which it lies."""
+        """This stretch as a part of the longer one in which it lies."""
         wide = replace(self.copy(), start=self.start // width * width, width=width)
         for name in ("gaps", "port_gaps") if width != self.width else ():
             wide.switches[name], step = 0, width / SLOTS
@@ -67,7 +67,7 @@ class Stretch:
         return wide
 
     def renumber(self, then: np.ndarray | None, now: np.ndarray) -> None:
-        """From the switches that have the identities `then` to those of `now`. It has seen nothing of any new one."""
+        """Renumbers the switches from the identities `then` to those of `now`. New ones count as unseen."""
         switches = np.zeros(len(now), SWITCH)
         seen = np.bitwise_or.reduce([np.uint64(0), *(self.slots_of(*span) for span in self.seen)])
         switches["gaps"], switches["port_gaps"], switches["reasons"] = seen, seen, REWIRED
@@ -111,5 +111,5 @@ _FLOOR_OF_STEP = np.append(10 ** (-np.arange(255) / STEPS_PER_DECADE), 0)
 
 
 def _steps_below_one(floors: np.ndarray) -> np.ndarray:
-    """The allowance keeps a floor that was decoded on its own step."""
+    """Each floor as a step on a logarithmic scale. A small allowance keeps a floor that was decoded on its own step."""
     return np.asarray(np.floor(1e-4 - STEPS_PER_DECADE * np.log10(floors.clip(1e-30, 1))).clip(0, 255), np.uint8)

@@ -23,7 +23,7 @@ KEPT_DECODED = 64  # derived: a day's stretches, which take about 1 MB each at 1
 
 
 class TimelineStore:
-    """Thread-safe. Any method may raise LedgerUnavailable."""
+    """Reads and writes the timeline. Thread-safe. Any method may raise LedgerUnavailable."""
 
     def __init__(self, etcd: Etcd) -> None:
         self._etcd = etcd
@@ -49,7 +49,7 @@ class TimelineStore:
                     break
 
     def stretches(self, since: float, until: float, now: float, widest: int = WIDTHS[0]) -> Iterator[Stretch]:
-        """They cover the time, as far as it was recorded, and may reach beyond it."""
+        """Stretches that cover the time, as far as it was recorded, and may reach beyond it."""
         for width, start, end in _tiles(since, until, now, [width for width in WIDTHS if width <= widest]):
             first = _key(width, start)
             while True:

@@ -11,7 +11,7 @@ UNREAD_S = 3.0  # chosen: in a longer gap between two readings, the ledger may h
 
 
 class Uncounted:
-    """Thread-safe."""
+    """Tells when a maintenance that no api node counts down is over. Thread-safe."""
 
     def __init__(self) -> None:
         self._seen_at: dict[tuple[float, float], float] = {}

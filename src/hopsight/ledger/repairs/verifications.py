@@ -21,13 +21,13 @@ from hopsight.ledger.etcd.calls import (
 
 
 def under_way(etcd: Etcd) -> tuple[list[Verification], int]:
-    """With the revision at which they were read."""
+    """The verifications that are under way, and the revision at which they were read."""
     reply = etcd.txn((), [get_under(keys.VERIFYING)])
     return [codec.decode_model(Verification, entry.value) for entry in found(reply)[0]], reply.header.revision
 
 
 def begin(etcd: Etcd, asked: Verification, revision: int) -> bool:
-    """False if any has begun after that revision, perhaps by this very call."""
+    """Asks for a verification; False if any has begun after that revision, perhaps by this very call."""
     alone = unchanged_since(keys.VERIFYING, revision)
     alone.range_end = end_of(keys.VERIFYING)
     writes = [put(keys.named(keys.VERIFYING, asked.id), codec.encode_model(asked)), etcd.deadline()]

@@ -38,7 +38,7 @@ class Works(NamedTuple):
     ended: Sequence[Ended] = ()
 
     def begun(self, work: Work) -> Work:
-        """As it is to be stored. A link's maintenance that is only extended keeps its beginning."""
+        """A maintenance as it is to be stored. A link's maintenance that is only extended keeps its beginning."""
         if not work.peer:
             return work.model_copy(update={"is_timed": True})
         earlier = self.in_force.get((work.switch, work.peer))
@@ -60,7 +60,8 @@ def read_works(etcd: Etcd, now: float, since: int | None = None) -> Works:
 
 
 def change_works(etcd: Etcd, read: Works, deadline: Message, started: Sequence[Work], ended: Collection[Place]) -> bool:
-    """All or nothing. False if any maintenance has changed since it was `read`, perhaps by this very call."""
+    """Starts and ends maintenance, all or nothing. False if any maintenance has changed since it was `read`, perhaps by
+    this very call."""
     writes = {(work.switch, work.peer): put(_key(work.switch, work.peer), codec.to_json(work)) for work in started}
     writes |= {place: delete(_key(*place)) for place in ended}
     operations = [*writes.values(), *(put(keys.named(keys.MAINTENANCE_CHANGED, _name(*place))) for place in writes)]

@@ -16,7 +16,7 @@ Refusals = dict[str, str]  # by store: why TLS with it fails
 
 
 def ask_for_advice(config: Config) -> str | None:
-    """For a client that finds no quorum. None if the trouble may as well be its own."""
+    """Asks the guards what to do about a lost quorum. None if the trouble may as well be this client's own."""
     reports, refusals = _ask_all(config)
     are_up = [report.is_up for report in rules.heard(reports).values()]
     has_no_quorum = are_up and sum(are_up) < rules.majority(reports)
@@ -44,8 +44,8 @@ def _about_tls(refusals: Refusals) -> str | None:
 
 
 def what_to_do(reports: Reports, config: Config, refusals: Refusals | None = None) -> str:
-    """A store with which TLS fails passes for a lost one, and a disk on which etcd fails for lack of room for a damaged
-    one. The cures for those would lose writes."""
+    """Advice for the operator while there is no quorum. A store with which TLS fails passes for a lost one, and a disk
+    on which etcd fails for lack of room for a damaged one. The cures for those would lose writes."""
     if refusals:
         return f"no quorum: {_about_tls(refusals)}"
     needed_mb = max(config.archive.min_free_mb, LOG_BYTES >> 20)

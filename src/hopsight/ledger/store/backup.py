@@ -48,7 +48,8 @@ RESTORES_FILE = "hopsight-restores"  # beside the backups: the last epoch that e
 
 
 def back_up(config: Config, file: Path) -> None:
-    """It holds every write that was confirmed before the call. An older file of that name is replaced whole."""
+    """Writes a backup with every write that was confirmed before the call. An older file of that name is replaced
+    whole."""
     if file.is_dir():
         raise BadInput(f"{file}: is a folder; name the backup's file")
     problems, unfinished = list[str](), file.with_name(f"{file.name}.{secrets.token_hex(4)}.part")
@@ -74,7 +75,8 @@ def back_up(config: Config, file: Path) -> None:
 
 
 def _refuse_unless_sound(config: Config, members: dict[str, Member], name: str) -> None:
-    """The snapshot's checksum is made as it is sent, so it covers whatever damage the database has."""
+    """Refuses to back up a store that differs from the others. The snapshot's checksum is made as it is sent, so it
+    covers whatever damage the database has."""
     if len(members) > 1 and name not in comparison.sound_stores(members, comparison.from_guards(config)):
         raise CallFailed(f"{members[name].address} does not answer, or differs from the other stores")
 
@@ -132,7 +134,7 @@ def restore(config: Config, name: str, file: Path, after_probe: int = 0) -> int:
 
 
 def _make_copy(config: Config, name: str, file: Path, work: Path, generation: int, after_probe: int) -> int:
-    """In the folder `name` under `work`. Returns the last epoch that will never be given."""
+    """Restores the backup into the folder `name` under `work`. Returns the last epoch that will never be given."""
     restores, local = file.with_name(RESTORES_FILE), _with_all_here(config, name)
     nodes = {store: Node(local, store, work / store) for store in _majority(config, name)}
     needed = len(nodes) * ((file.stat().st_size if file.is_file() else 0) + LOG_BYTES)
@@ -159,7 +161,8 @@ def _make_copy(config: Config, name: str, file: Path, work: Path, generation: in
 
 
 def _epochs_in(notes: str, restores: Path) -> list[int]:
-    """A line that cannot be read may have held the highest, so it is not passed over."""
+    """The epochs in the file of past restores. A line that cannot be read may have held the highest, so it is not
+    passed over."""
     lines = [line.strip() for line in notes.splitlines()]
     for number, line in enumerate(lines, 1):
         if line and not (line.isdecimal() and len(line) <= len(str(EPOCHS)) and int(line) <= epochs.LAST_NOTED):
@@ -168,7 +171,8 @@ def _epochs_in(notes: str, restores: Path) -> list[int]:
 
 
 def _refuse_if_running(config: Config) -> list[Report]:
-    """Waits for a store that is starting: on a damaged disk it tries now and then, and soon stops again."""
+    """Refuses a restore while any store runs a ledger. Waits for a store that is starting: on a damaged disk it tries
+    now and then, and soon stops again."""
     context, give_up_at = tls.calling(config.security.tls), time.monotonic() + FAILED_START_S
     while True:
         reports = heard({name: ask(store.guard.reach, context) for name, store in config.stores.items()})
@@ -181,7 +185,8 @@ def _refuse_if_running(config: Config) -> list[Report]:
 
 
 def _next_generation(reports: list[Report], disks: Disks, file: Path) -> int:
-    """Later than any that we can learn of, since this machine's clock may be behind."""
+    """The generation for a restored ledger. It is later than any that we can learn of, since this machine's clock may
+    be behind."""
     known = [max(report.generation, report.committed[0]) for report in reports]
     known += [Copy(path).generation for path in (disks.in_use, disks.aside, disks.restored)]
     with contextlib.suppress(database.Unreadable):  # unpacking will say what is wrong with it
@@ -194,8 +199,9 @@ def _majority(config: Config, name: str) -> list[str]:
 
 
 def _with_all_here(config: Config, name: str) -> Config:
-    """Empty stores cannot join a ledger that has never had a leader. So the backup first runs on this machine. That
-    leader calls every member, and would wait for ever for one that hangs."""
+    """The configuration with the other stores' peer ports on this machine. Empty stores cannot join a ledger that has
+    never had a leader. So the backup first runs on this machine. That leader calls every member, and would wait for
+    ever for one that hangs."""
     own = config.stores[name]
     moved = {
         other: own.model_copy(update={"peer": Service.model_validate(unused_port_beside(own.peer.local))})

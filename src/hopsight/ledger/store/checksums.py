@@ -27,7 +27,7 @@ _FRAME = struct.Struct("<II")  # the length and the checksum of what follows
 
 
 class Checksums(NamedTuple):
-    """Of the entries that were live at the revision `last`, at least."""
+    """The checksums of at least those entries that were live at the revision `last`."""
 
     first: int = 0  # those after this revision were seen as they were applied
     last: int = 0
@@ -48,7 +48,7 @@ class Checksums(NamedTuple):
 
 
 class Recorder:
-    """For one database of a running etcd, from a revision at which that is taken to be sound. It has threads."""
+    """Records the checksums of a running etcd's database, on threads, from a revision at which it is taken as sound."""
 
     def __init__(self, member: Member, copy: Copy, revision: int) -> None:
         self._member, self._file = Member(member.address, member.tls), copy.checksums
@@ -68,7 +68,7 @@ class Recorder:
             return Checksums(self._first, self._last, has_older, values)
 
     def close(self) -> None:
-        """No file is written after this."""
+        """Stops recording. No file is written after this."""
         with self._lock:
             self._closed.set()
             self._write_to(None)
@@ -92,7 +92,7 @@ class Recorder:
                     self._connection = Connection(self._member.address, self._member.tls)
 
     def _watch(self) -> bool:
-        """False if a revision was missed."""
+        """Follows etcd's changes. False if a revision was missed."""
         watch = rpc.WatchCreateRequest(key=b"\0", range_end=b"\0", start_revision=self._last + 1)
         request = rpc.WatchRequest(create_request=watch).SerializeToString()
         for message in self._connection.replies("/etcdserverpb.Watch/Watch", request, WATCH_S):
@@ -119,7 +119,8 @@ class Recorder:
         return True
 
     def _save(self) -> None:
-        """All of them once the database has got as far, and then each change. An old or torn file only shows less."""
+        """Saves all the checksums once the database has got as far, and then each change. An old or torn file only
+        shows less."""
         while not self._closed.is_set():
             with contextlib.suppress(CallFailed):
                 self._read_older()
@@ -158,7 +159,7 @@ def is_damaged(copy: Copy) -> bool:
 
 
 def damaged_entries(copy: Copy) -> Iterator[Message]:
-    """Those in a stopped store's database that fail a checksum: a record's own, or one that its guard saved."""
+    """The entries in a stopped store's database that fail a checksum: a record's own, or one that its guard saved."""
     (whole, *changes), live, revision = saved(copy) or [Checksums()], dict[bytes, Message | None](), 0
     fails = whole.as_test()
     later = {at: change.values for change in changes for at in range(change.first + 1, change.last + 1)}
@@ -175,7 +176,7 @@ def damaged_entries(copy: Copy) -> Iterator[Message]:
 
 
 def saved(copy: Copy) -> list[Checksums]:
-    """First all of them at one revision, and then those of each change."""
+    """The saved checksums: first all of them at one revision, and then those of each change."""
     frames = []
     with contextlib.suppress(OSError, MemoryError, struct.error), copy.checksums.open("rb") as file:
         while True:

@@ -29,7 +29,7 @@ Answer = TypeVar("Answer")
 
 
 class StoresDiffer(CallFailed):
-    """And none of them is known to be sound."""
+    """The stores' contents differ, and none of them is known to be sound."""
 
 
 class Verdict(NamedTuple):
@@ -43,7 +43,7 @@ def sound_stores(
     old_copy: Callable[[], Copy | None] = lambda: None,
     doubts_agreement: bool = False,
 ) -> set[str]:
-    """At a new comparison. If a guard does not answer, its checksums show nothing."""
+    """The stores that a new comparison finds sound. If a guard does not answer, its checksums show nothing."""
 
     def if_any(name: str) -> Checksums:
         with contextlib.suppress(CallFailed):
@@ -60,7 +60,8 @@ def judge(
     old_copy: Callable[[], Copy | None] = lambda: None,
     doubts_agreement: bool = False,
 ) -> Verdict:
-    """Sound are those that most agree with, unless a checksum shows otherwise: one may be a copy of another.
+    """Decides which stores are sound. Sound are those that most agree with, unless a checksum shows otherwise: one may
+    be a copy of another.
 
     Failing that, those that neither a checksum nor an old copy shows to be damaged. If all agree, the checksums are
     looked at only for one who `doubts_agreement`.
@@ -113,7 +114,8 @@ def agreeing(sums: Sums) -> set[str]:
 
 
 def compare(members: Mapping[str, Member], call: bool) -> Sums:
-    """At the last comparison that was called, or with `call` at a new one. It takes two stores at least."""
+    """Each store's checksum at the last comparison that was called, or with `call` at a new one. It takes two stores at
+    least."""
     statuses = _ask(members, lambda name: members[name].call("Maintenance/Status", rpc.StatusRequest(), CALL_S))
     largest = max(status.dbSizeInUse for status in statuses.values())
     if call:
@@ -125,7 +127,8 @@ def compare(members: Mapping[str, Member], call: bool) -> Sums:
 
 
 def _call(members: Mapping[str, Member], statuses: dict[str, Message]) -> None:
-    """Through the store that is furthest on, or the next: one whose disk hangs still gives its status."""
+    """Calls a comparison through the store that is furthest on, or the next: one whose disk hangs still gives a
+    status."""
     occasion, problems = secrets.token_hex(8), []
     for name in sorted(statuses, key=lambda name: statuses[name].raftAppliedIndex, reverse=True):
         try:
@@ -155,7 +158,7 @@ def _sums(members: Mapping[str, Member], database_bytes: int) -> Sums | None:
 
 
 def _ask(names: Iterable[str], question: Callable[[str], Answer]) -> dict[str, Answer]:
-    """All at once."""
+    """Asks all the stores at once, and returns the answers if at least two gave one."""
     with ThreadPoolExecutor() as pool:
         asked = {name: pool.submit(question, name) for name in names}
     answers, problems = {}, ["no two stores answer"]

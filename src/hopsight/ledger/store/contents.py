@@ -26,7 +26,7 @@ def call_comparison(member: Member, key: bytes, occasion: str) -> None:
 
 
 def mark_recovery(member: Member, generation: int, stops: Iterable[str]) -> None:
-    """With the generation, so that a backup tells it."""
+    """Calls a comparison for a recovery, with the generation in it so that a backup tells that."""
     call_comparison(member, keys.RECOVERED, f"{''.join(stops)}/{generation}")
 
 
@@ -36,30 +36,32 @@ def generation_in(recovery: Message) -> int:
 
 
 def last_comparison(member: Member, key: bytes) -> tuple[str, int]:
-    """Its occasion, and its revision on this store. Damage that fails a condition puts a store's revisions behind."""
+    """The last comparison's occasion, and its revision on this store. Damage that fails a condition puts a store's
+    revisions behind."""
     stored = member.call("KV/Range", rpc.RangeRequest(key=key), CALL_S).kvs
     return (stored[0].value.hex(), stored[0].mod_revision) if stored else ("", 0)
 
 
 def checksum(member: Member, revision: int, database_bytes: int) -> Message:
-    """Of every entry up to that revision that has outlived the last compaction, which the reply names too."""
+    """The checksum of every entry up to that revision that has outlived the last compaction, which the reply names."""
     timeout_s = CALL_S + database_bytes / SLOWEST_BYTES_PER_S
     return member.call("Maintenance/HashKV", rpc.HashKVRequest(revision=revision), timeout_s)
 
 
 def digest(member: Member, revision: int) -> str:
-    """For stores that have applied the same log, and do not compact."""
+    """A digest by which to compare stores that have applied the same log, and do not compact."""
     status = member.call("Maintenance/Status", rpc.StatusRequest(), CALL_S)
     return f"{revision}:{checksum(member, revision, status.dbSizeInUse).hash}"
 
 
 def is_damaged_record(entry: Message) -> bool:
-    """Only some kinds have a checksum."""
+    """Whether an entry fails its own checksum. Only some kinds have one."""
     return not codec.is_intact(entry.value) if entry.key.startswith(WITH_CHECKSUM) else fails_checksum(entry)
 
 
 def entries(member: Member, start: bytes = b"\0", end: bytes = b"\0") -> Iterator[Message]:
-    """Each page is of the present, since etcd does not keep a revision for long."""
+    """A store's entries in that range, read page by page. Each page is of the present, since etcd does not keep a
+    revision for long."""
     limit = KEYS_PER_READ
     while True:
         page = rpc.RangeRequest(key=start, range_end=end, limit=limit)

@@ -28,12 +28,12 @@ class Unreadable(Exception):
 
 
 def entries(path: Path) -> Iterator[Message]:
-    """As a client would have got them, those that were since replaced included. Raises Unreadable."""
+    """The entries as a client would have got them, including those that were since replaced. Raises Unreadable."""
     return (entry for _, entry, is_deleted in changes(path) if not is_deleted)
 
 
 def changes(path: Path) -> Iterator[tuple[int, Message, bool]]:
-    """In order: each one's revision, its entry, and whether it deleted that key. Raises Unreadable."""
+    """Yields each change in order: its revision, its entry, and whether it deleted that key. Raises Unreadable."""
     try:
         with path.open("rb") as file:  # not mapped, since a bad sector would then be a signal
             end = os.fstat(file.fileno()).st_size

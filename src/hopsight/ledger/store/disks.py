@@ -27,12 +27,14 @@ _IN_DOUBT, _SERVED_AT, _RESTORED_AT, _ABANDONED = "in-doubt", "served-at.", "res
 
 
 def new_generation() -> int:
-    """Terms start over in a new or restored ledger, so logs compare only within a generation. The later one stands."""
+    """A new generation's number, from the clock. Terms start over in a new or restored ledger, so logs compare only
+    within a generation. The later one stands."""
     return time.time_ns() // 1_000_000
 
 
 def _marks(folder: Path) -> list[str]:
-    """A copy whose marks cannot be read has a damaged log: see `Copy.log`."""
+    """The names of the marks in a copy's folder. A copy whose marks cannot be read has a damaged log: see
+    `Copy.log`."""
     with unless_unreadable():
         return names_in(folder)
     return []
@@ -65,7 +67,8 @@ class Copy:
             return Log(None, f"{error.filename or self.path} cannot be read: {error.strerror}", is_unread=True)
 
     def _read_log(self) -> Log:
-        """A new copy holds nothing until it belongs to a generation, and a leader has written to it."""
+        """Reads how far this copy's log goes. A new copy holds nothing until it belongs to a generation, and a leader
+        has written to it."""
         marks = names_in(self.path)
         if _IN_DOUBT in marks:
             return NO_LOG
@@ -99,13 +102,13 @@ class Copy:
 
     @property
     def has_snapshot(self) -> bool:
-        """Whether it holds a snapshot that has been applied."""
+        """Whether the copy holds a snapshot that has been applied."""
         names = [path.name for path in self.path.glob("member/snap/*.snap*")]
         return bool(names) and all(name.endswith(".snap") for name in names)
 
     @property
     def disk_bytes(self) -> int:
-        """That deleting it is sure to free."""
+        """The bytes that deleting this copy is sure to free."""
         with unless_unreadable():
             return sum(path.stat().st_blocks * 512 for path in self.path.rglob("*"))
         return 0
@@ -130,12 +133,12 @@ class Copy:
         _mark(self.path, f"{_GENERATION}{generation}")
 
     def begin_generation(self, generation: int) -> None:
-        """For a copy of the whole ledger, which may be the first to get there."""
+        """Marks a copy of the whole ledger with a generation, which it may be the first to reach."""
         _mark(self.path, _UNSERVED)
         self.mark_generation(generation)
 
     def mark_in_doubt(self) -> None:
-        """For a new copy that could come to be made from a damaged store."""
+        """Marks a new copy that could come to be made from a damaged store."""
         _mark(self.path, _IN_DOUBT)
 
     def clear_doubt(self) -> None:
@@ -144,7 +147,7 @@ class Copy:
 
     @property
     def restored_at(self) -> int:
-        """In milliseconds of Unix time, like the next. 0 once it has served."""
+        """When this copy was restored, in milliseconds of Unix time. 0 once it has served."""
         return _marked(self.path, _RESTORED_AT)
 
     @property
@@ -169,7 +172,7 @@ class Copy:
 
 
 class Disks:
-    """Any step may be cut short."""
+    """Moves a store's copies between their uses. Any step may be cut short."""
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
@@ -229,13 +232,14 @@ class Disks:
             self._empty_trash()
 
     def note_serving(self) -> None:
-        """The copy in use has caught up."""
+        """Notes that the copy in use has caught up, and drops the one that was set aside."""
         Copy(self.in_use).mark_served()
         self._retire_unless(Copy(self.aside), Copy(self.in_use).generation)
         self._delete(self.aside)
 
     def give_up_copy_in_doubt(self) -> None:
-        """With it, a damaged store could outvote the sound one. To the others this disk is then an old one."""
+        """Deletes a copy in doubt, with which a damaged store could outvote the sound one. To the others this disk is
+        then an old one."""
         if _IN_DOUBT in _marks(self.in_use):
             self._delete(self.in_use)
 
@@ -246,7 +250,8 @@ class Disks:
         self._delete(self.restored)
 
     def retire_restored(self) -> None:
-        """It came too late. Left there, it would replace the ledger at the next outage, however much later."""
+        """Retires a restored copy that came too late. Left there, it would replace the ledger at the next outage,
+        however much later."""
         self._retire_unless(Copy(self.restored), Copy(self.in_use).generation)
 
     def retire(self, copy: Copy) -> None:
@@ -276,7 +281,8 @@ class Disks:
         sync(self.folder)
 
     def _delete(self, path: Path) -> None:
-        """Half a copy would pass for a damaged one, so it is renamed first. What cannot be deleted stays."""
+        """Deletes a copy of the ledger. Half a copy would pass for a damaged one, so it is renamed first. What cannot
+        be deleted stays."""
         self._vacate(path, self._new_trash())
         self._empty_trash()
 

@@ -16,7 +16,8 @@ from hopsight.ledger.store import wal
 
 
 def new_cluster(data_dir: Path, occasion: str) -> None:
-    """For a stopped etcd. Copies of one ledger get the same ID for one occasion. If cut short, it can be done again."""
+    """Gives a stopped etcd's log a new cluster ID. Copies of one ledger get the same ID for one occasion. If cut short,
+    it can be done again."""
     for path, offset, old in wal.cluster_ids(data_dir):
         with path.open("r+b", buffering=0) as file:
             os.pwrite(file.fileno(), with_same_checksum(old, occasion), offset)
@@ -24,7 +25,7 @@ def new_cluster(data_dir: Path, occasion: str) -> None:
 
 
 def with_same_checksum(number: bytes, occasion: str) -> bytes:
-    """Another Protocol Buffers number of that length. A CRC is linear, so this is Gaussian elimination."""
+    """Another Protocol Buffers number of that length with the same CRC. A CRC is linear, so elimination finds one."""
 
     def checksum(value: int) -> int:
         return google_crc32c.value(value.to_bytes(len(number), "little"))

@@ -8,7 +8,8 @@ from hopsight.ledger.store.disks import Disks
 
 
 def allow_first_start(config: Config, names: Iterable[str]) -> None:
-    """One store is enough: guards tell each other. It has no effect unless every store's disk is empty."""
+    """Lets those stores found a new ledger. One store is enough: guards tell each other. It has no effect unless every
+    store's disk is empty."""
     for name in names:
         disks = disks_of(config, name)
         if not disks.newest().is_blank:
@@ -17,7 +18,8 @@ def allow_first_start(config: Config, names: Iterable[str]) -> None:
 
 
 def require_chosen_port(config: Config) -> None:
-    """A cluster whose file names no port keeps the old one, which its hosts' firewalls let in. A new one must not."""
+    """Refuses a new cluster on real interfaces whose file names no port. A cluster whose file names no port keeps the
+    old one, which its hosts' firewalls let in. A new one must not."""
     if "port" not in config.probing.model_fields_set and any(prober.uplinks for prober in config.probers.values()):
         raise BadInput(
             f"{config.path}: probing.port: is needed for a new cluster. Give one below 32768 that is closed on every"

@@ -30,7 +30,8 @@ def given_up_in(folder: Path) -> list[str]:
 
 
 def when_given_up(folder: Path) -> dict[str, int]:
-    """Only to tell whether the operator has said it again. A damaged mark could never be taken back, so it is none."""
+    """When each store was given up, only to tell whether the operator has said it again. A damaged mark could never be
+    taken back, so it is none."""
     times = {}
     with unless_unreadable():
         for mark in sorted(name for name in names_in(folder) if name.startswith(_PREFIX)):
@@ -40,7 +41,7 @@ def when_given_up(folder: Path) -> dict[str, int]:
 
 
 def take_back(folder: Path, names: Iterable[str]) -> None:
-    """For stores that hold the ledger again, or are about to: their new disks matter."""
+    """Removes the marks of stores that hold the ledger again, or are about to: their new disks matter."""
     for name in set(names).intersection(given_up_in(folder)):
         (folder / f"{_PREFIX}{name}").unlink(missing_ok=True)
         sync(folder)

@@ -107,7 +107,8 @@ class Guard:
                 recorder.close()
 
     def _report_failed_disk(self, error: OSError) -> None:
-        """Not even its copies can be told apart. The others go on as without an empty disk, if we stay to say so."""
+        """Reports a disk on which not even the copies can be told apart. The others go on as without an empty disk, if
+        we stay to say so."""
         self._report = Report(state="waiting", stop=secrets.token_hex(8), damage=f"its disk cannot be used: {error}")
         log.error(self._report.damage)
         time.sleep(TRY_AGAIN_S)
@@ -140,7 +141,8 @@ class Guard:
         return self._report.model_copy(update=now)
 
     def _report_for_others(self) -> Report | None:
-        """A store whose disk hangs can neither serve nor stop. Silent, it reads as down, and can be given up."""
+        """This guard's report, or None while its disk hangs. A store whose disk hangs can neither serve nor stop.
+        Silent, it reads as down, and can be given up."""
         was_told, self._told_of_hang = self._told_of_hang, (hangs := self._pulse.has_stopped)
         if hangs and not was_told:
             log.error(f"the disk has left a write unanswered for {HUNG_S:g} s", folder=str(self._disks.folder))
@@ -222,7 +224,8 @@ class Guard:
         return False
 
     def _despite_disk(self, step: Callable[[], bool | None]) -> bool:
-        """A guard that ended on a full disk could tell nobody of it, and would forget to rest between its joins."""
+        """Runs a step, and survives an error of the disk. A guard that ended on a full disk could tell nobody of it,
+        and would forget to rest between its joins."""
         try:
             return bool(step())
         except OSError as error:
@@ -232,7 +235,8 @@ class Guard:
             return False
 
     def _takes_entries(self, copy: Copy, name: str, reports: Reports, asked: set[str]) -> bool:
-        """From a damaged store: whether our log may have changed. `asked` has the stops that have answered already."""
+        """Takes a damaged store's last entries, and returns whether our log may have changed. `asked` has the stops
+        that have answered already."""
         stop, address = rules.heard(reports)[name].stop, self._config.stores[name].guard.reach
         if stop in asked:
             return False
@@ -253,19 +257,20 @@ class Guard:
             return True
 
     def _note_tried_in_vain(self, stop: str) -> None:
-        """Until then nobody is advised to give that store up, which would lose writes that can be saved."""
+        """Reports a failed rescue. Until then nobody is advised to give that store up, which would lose writes."""
         if stop not in self._tried_in_vain:
             self._tried_in_vain = [*self._tried_in_vain, stop][-len(self._config.stores) :]
             self._update_report(tried_in_vain=self._tried_in_vain)
 
     def _give_entries(self, stop: str, ends_of_terms: list[LogEnd]) -> list[Entry]:
-        """In another thread. None if the log may have changed since we reported it."""
+        """The entries that another store lacks; none if our log may have changed since its report. Runs in another
+        thread."""
         end = self._report.log_end
         entries = rescue.entries_lacking(self._disks.newest(), end, ends_of_terms) if end else []
         return entries if (self._report.state, self._report.stop) == ("waiting", stop) else []
 
     def _give_checksums(self) -> checksums.Checksums:
-        """In another thread."""
+        """Answers a question for the checksums. It runs in another thread."""
         return recorder.checksums() if (recorder := self._recorder) else checksums.Checksums()
 
     def _may_join(self) -> bool:
@@ -292,7 +297,8 @@ class Guard:
         return True
 
     def _has_room_to_join(self) -> bool:
-        """Each try would make the others change their leader, and cost this store its old copy."""
+        """Whether the disk has room for a new copy. Each try would make the others change their leader, and cost this
+        store its old copy."""
         copies = sum(Copy(path).disk_bytes for path in (self._disks.in_use, self._disks.aside))
         free, knew = (self._current_report().free_mb << 20) + copies, self._lacks_room
         self._lacks_room = not sickness.has_room_to_join(free, self._others.smallest_database_bytes())
@@ -338,11 +344,13 @@ class Guard:
         return self._start_copying()
 
     def _start_copying(self) -> bool:
-        """A copy in doubt is hidden, so that no client reads it and no comparison counts it, even if we are paused."""
+        """Starts the etcd that copies from the others. A copy in doubt is hidden, so that no client reads it and no
+        comparison counts it, even if we are paused."""
         return self._node.start(hidden=bool(self._copies_in_term))
 
     def _free_disk_if_short(self) -> None:
-        """The copy that was set aside is only a spare by now: a majority holds all of it."""
+        """Deletes the old copy if the disk has no room for two. The copy that was set aside is only a spare by now: a
+        majority holds all of it."""
         needed, spare = self._others.database_bytes + LOG_BYTES, Copy(self._disks.aside)
         free = shutil.disk_usage(self._disks.folder).free
         is_short = free < needed + (self._config.archive.min_free_mb << 20)
@@ -380,7 +388,8 @@ class Guard:
         return self._node.start()
 
     def _passes_checks(self, decided: Round, database: int, is_loaded: bool = False) -> bool:
-        """While no client can reach etcd. Loading, finding a leader and making the digest each have their own time."""
+        """Checks a starting etcd while no client can reach it. Loading, finding a leader and making the digest each
+        have their own time."""
         waited_s, is_led = 0.0, False
         while self._node.is_running:
             began_at = time.monotonic()
@@ -423,7 +432,7 @@ class Guard:
         return False
 
     def _is_for_other_stores(self, has_leader: bool = False) -> bool:
-        """Once etcd has replayed its log. It keeps to the members that it was founded with, whatever we configure."""
+        """Whether the replayed log has other members. etcd keeps to its founding ones, whatever we configure."""
         listed = self._node.listed_members()
         are_same = not listed or are_same_stores(listed, [peer_url(self._config, name) for name in self._config.stores])
         if not (has_leader if are_same is None else are_same):  # a lookup may fail for a moment
@@ -432,7 +441,7 @@ class Guard:
         return bool(self._made_for)
 
     def _make_digest(self, decided: Round, database: int) -> str:
-        """Whoever has made one holds the whole ledger."""
+        """Notes the recovery and returns the store's digest. A store that has made one holds the whole ledger."""
         member = self._node.member
         with self._node.client() as etcd:
             note_recovery(etcd, "".join(decided.stops.values()))
@@ -500,14 +509,16 @@ class Guard:
         self._note_exit()
 
     def _note_time_of_service(self) -> None:
-        """An etcd that was paused or hung still names its old leader, and that must not pass for later service."""
+        """Records the time at which this store last served with a quorum. An etcd that was paused or hung still names
+        its old leader, and that must not pass for later service."""
         asked_at = new_generation()
         if self._node.has_quorum():
             with contextlib.suppress(OSError):
                 self._in_use.note_time_of_service(asked_at)
 
     def _must_stop(self, is_overdue: bool) -> bool:
-        """An etcd that is overdue may be hung, or may be taking a large copy from a leader that has a quorum."""
+        """Whether this store's etcd has to be stopped. An etcd that is overdue may be hung, or may be taking a large
+        copy from a leader that has a quorum."""
         if rules.is_left_behind(reports := self._gather(), self._name):
             return True
         return rules.must_stop(reports, is_overdue and not self._others.find_quorum())
@@ -519,7 +530,7 @@ class Guard:
         time.sleep(min(self._failed_starts * BUSY_POLL_S, CALM_POLL_S))
 
     def _take_up_service(self, status: Message) -> None:
-        """Its announcement follows all that it had missed, so an etcd that answers has caught up."""
+        """Begins to serve. An etcd announces itself after all that it had missed, so one that answers has caught up."""
         self._record_checksums(status)
         self._comparisons.trusted_database = 0 if self._sound_term else self._in_use.database_id
         self._sound_term = None
@@ -530,7 +541,7 @@ class Guard:
         log.info("serving")
 
     def _record_checksums(self, status: Message) -> None:
-        """Afresh, if a leader's snapshot has taken the place of the database."""
+        """Starts recording checksums, and starts afresh if a leader's snapshot has replaced the database."""
         if self._recorder and self._recorder.database_id == self._in_use.database_id:
             return
         if self._recorder:
@@ -567,5 +578,6 @@ class Guard:
 
 
 def _awake_since(began_at: float) -> float:
-    """A pause of this process says nothing about its etcd, so it hardly counts."""
+    """The time since then, capped at one poll. A pause of this process says nothing about its etcd, so it hardly
+    counts."""
     return min(time.monotonic() - began_at, CALM_POLL_S)

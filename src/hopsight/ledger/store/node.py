@@ -61,7 +61,7 @@ def find_program(*names: str) -> str:
 
 
 def etcd_environment() -> dict[str, str]:
-    """Ours, without the proxy of whoever started us, through which Go would send the stores' traffic, and without their
+    """The environment for etcd: ours, without any proxy, through which Go would send the stores' traffic, and without
     settings for another etcd. Ours would obey those, or refuse to start. One is no setting: ARM machines need it."""
     return {
         name: value
@@ -80,7 +80,8 @@ def initial_cluster(config: Config) -> str:
 
 
 def are_same_stores(listed: list[str], configured: list[str]) -> bool | None:
-    """By their peer URLs. As for etcd, a name is as good as its address. None if a configured one does not resolve."""
+    """Whether two lists of peer URLs name the same stores. As for etcd, a name is as good as its address. None if a
+    configured one does not resolve."""
 
     def resolved(url: str) -> tuple[str, str, int]:
         parts = urlsplit(url)
@@ -106,7 +107,7 @@ def _tls_flags(files: Tls) -> dict[str, object]:
 
 
 def unused_port_beside(address: str) -> str:
-    """It is left with a closed connection, so for a minute the kernel gives it to nobody by chance."""
+    """A free port on that host. It is left with a closed connection, so for a minute the kernel gives it to nobody."""
     host = split_address(address)[0]
     with socket.create_server((host, 0)) as probe, socket.create_connection(probe.getsockname()):
         probe.accept()[0].close()
@@ -170,11 +171,9 @@ class Node:
         return True
 
     def begin_log(self, through: str) -> bool:
-        """For an empty disk, by that store's list of the members. Whether it gave one in time.
-
-        Left to itself, an empty etcd looks up and asks every member. One that is lost may have no name any more, never
-        answer, or answer for an old ledger. With a log, etcd just waits to hear from the leader.
-        """
+        """Begins an empty disk's log by that store's list of the members, and returns whether it gave one in time. Left
+        to itself, an empty etcd looks up and asks every member. One that is lost may have no name any more, never
+        answer, or answer for an old ledger. With a log, etcd just waits to hear from the leader."""
         give_up_at, own_url = time.monotonic() + START_S, _url(self._store.peer.reach, self._tls)
         while time.monotonic() < give_up_at:
             members, headers = self._get_with_headers(self._peers[through], "/members", READ_S)
@@ -188,11 +187,11 @@ class Node:
         return False
 
     def client(self) -> contextlib.AbstractContextManager[Etcd]:
-        """Of this etcd alone, hidden or not."""
+        """A client of this etcd alone, hidden or not."""
         return contextlib.closing(Etcd([self.member.address], self.member.tls))
 
     def status(self) -> Message | None:
-        """None unless etcd is up and has a leader."""
+        """etcd's status; None unless it is up and has a leader."""
         try:
             return self.member.call("Maintenance/Status", rpc.StatusRequest(), STATUS_S)
         except CallFailed:
@@ -205,15 +204,17 @@ class Node:
             return False
 
     def lists_the_members(self) -> bool:
-        """An empty etcd asks its peers for them, and exits if one is still replaying its log and lists too few."""
+        """Whether this etcd lists all the members. An empty etcd asks its peers for them, and exits if one is still
+        replaying its log and lists too few."""
         return len(self.listed_members()) == self._size
 
     def listed_members(self) -> list[str]:
-        """Their peer addresses. None if etcd does not answer."""
+        """The members' peer addresses; none if etcd does not answer."""
         return sorted(member["peerURLs"][0] for member in self._get(self._store.peer.local, "/members") or ())
 
     def has_cluster_version(self) -> bool:
-        """An empty etcd joins only members that have agreed on one, which their first leader sees to."""
+        """Whether the members have agreed on a cluster version. An empty etcd joins only members that have agreed on
+        one, which their first leader sees to."""
         return (self._get(self.member.address, "/version") or {}).get("etcdcluster", "not_decided") != "not_decided"
 
     def sync_totals(self) -> tuple[float, float]:

@@ -20,7 +20,7 @@ class Others:
         self.database_bytes = 0  # of the one that we will copy
 
     def find_quorum(self) -> str | None:
-        """Another store that a majority stands behind at this moment."""
+        """The name of another store that a majority stands behind at this moment, or None."""
         for name in self.members:
             with contextlib.suppress(CallFailed):
                 self._committed_term(name)
@@ -59,7 +59,8 @@ class Others:
         return term
 
     def _committed_term(self, name: str) -> int:
-        """A leader serves a read only once it has committed an entry of its own term."""
+        """The term in which that store's leader has committed. A leader serves a read only once it has committed an
+        entry of its own term."""
         return self.members[name].call("KV/Range", rpc.RangeRequest(key=keys.NOTHING), READ_S).header.raft_term
 
     def _statuses(self) -> dict[str, Message]:

@@ -29,7 +29,7 @@ Questions = Mapping[str, Callable[..., object]]
 def serve_reports(
     address: str, tls: ssl.SSLContext | None, report: Callable[[], Report | None], questions: Questions
 ) -> None:
-    """From a thread, until the process ends. Without a report, nothing is answered."""
+    """Serves reports from a thread, until the process ends. Without a report, nothing is answered."""
 
     class Answer(socketserver.BaseRequestHandler):
         def handle(self) -> None:

@@ -21,7 +21,7 @@ def ends_of_terms(copy: Copy) -> list[LogEnd]:
 
 
 def entries_lacking(copy: Copy, end: LogEnd, ends_of_theirs: Sequence[LogEnd]) -> list[Entry]:
-    """Up to `end`. None if one of them is damaged, or the log no longer reaches back to an entry that they have."""
+    """Our entries up to `end` that they lack; none if one is damaged, or the log no longer reaches back to theirs."""
     theirs, entries = dict(ends_of_theirs), [entry for entry in wal.last_entries(copy.path) if entry.position <= end[1]]
     shared = [at for at, entry in enumerate(entries) if entry.position <= theirs.get(entry.term, -1)]
     lacking = entries[shared[-1] + 1 :] if shared and entries[-1][:2] == end else []
@@ -29,7 +29,7 @@ def entries_lacking(copy: Copy, end: LogEnd, ends_of_theirs: Sequence[LogEnd]) -
 
 
 def take(copy: Copy, answer: Sequence[Sequence[Any]]) -> bool:
-    """False if there are none, or they would overrule what this store knows to be committed."""
+    """Appends the entries. False if there are none, or they would overrule what this store knows to be committed."""
     entries = [Entry(*entry) for entry in answer]
     if not entries or entries[0].position <= copy.log.committed:
         return False

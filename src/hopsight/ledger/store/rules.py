@@ -77,7 +77,8 @@ def majority(reports: Reports) -> int:
 
 
 def given_up(reports: Reports) -> set[str]:
-    """A store's return begins a new term, so a disk that has missed a term may have missed that."""
+    """The stores that the operator has given up, and that have not returned since. A store's return begins a new term,
+    so a disk that has missed a term may have missed that."""
     stores = heard(reports).values()
     newest = max((_term_of(report) for report in stores if not report.unserved), default=(0, 0))
     return {name for r in stores for name in r.gone if name not in r.found_gone or _term_of(r) >= newest}
@@ -88,7 +89,7 @@ def _term_of(report: Report) -> tuple[int, int]:
 
 
 def is_held_gone(reports: Reports, me: str) -> bool:
-    """Then `me` may not join yet: it would confirm writes, and not be waited for."""
+    """Whether a running store holds `me` to be gone. If `me` joined, it would confirm writes and not be waited for."""
     return any(me in report.gone for report in heard(reports).values() if report.state != "waiting")
 
 
@@ -139,7 +140,8 @@ def being_rescued(reports: Reports) -> list[str]:
 
 
 def round_to_start(reports: Reports, me: str) -> Round | None:
-    """For the waiting store `me`. Each starter follows the one before, whose etcd it may need to ask for members."""
+    """The round on which the waiting store `me` may start now. Each starter follows the one before, whose etcd it may
+    need to ask for members."""
     stores = heard(reports)
     for name, report in stores.items():
         decided = report.round
@@ -150,7 +152,7 @@ def round_to_start(reports: Reports, me: str) -> Round | None:
 
 
 def next_round(reports: Reports) -> Round | None:
-    """None while any store may still be running, or until an operator has acted."""
+    """The round to start on; None while any store may still be running, or until an operator has acted."""
     stores, disks, gone = heard(reports), copies(reports), given_up(reports)
     if unheard(reports) or len(stores) < majority(reports) or any(r.state != "waiting" for r in stores.values()):
         return None
@@ -216,12 +218,12 @@ def is_void(reports: Reports, started_on: Round) -> bool:
 
 
 def digests(reports: Reports, started_on: Round) -> dict[str, str]:
-    """Those that the round's starters have made so far."""
+    """The digests that the round's starters have made so far."""
     return {name: r.digest for name, r in heard(reports).items() if r.round == started_on and r.digest}
 
 
 def loading(reports: Reports, started_on: Round) -> dict[str, bool]:
-    """For each starter that has begun on the round."""
+    """Whether each starter that has begun on the round is still loading."""
     return {name: r.is_loading for name, r in heard(reports).items() if r.round == started_on}
 
 
@@ -232,7 +234,7 @@ def is_needed(reports: Reports, me: str) -> bool:
 
 
 def must_stop(reports: Reports, is_overdue: bool = False) -> bool:
-    """For a store that has no leader: whether too few are running to elect one, counting the silent.
+    """Whether a store with no leader must stop, since too few are running to elect one, counting the silent.
 
     If they are enough and have long failed to, it stops for any store that waits. To stop is always safe.
     """
@@ -243,7 +245,7 @@ def must_stop(reports: Reports, is_overdue: bool = False) -> bool:
 
 
 def is_left_behind(reports: Reports, me: str) -> bool:
-    """For a store that has no leader. The others have become another cluster, which will never give it one."""
+    """Whether the others have become another cluster, which will never give this leaderless store a leader."""
     stores = heard(reports)
     return any(r.state == "serving" and r.generation > stores[me].generation for r in stores.values())
 

@@ -25,7 +25,8 @@ def has_room_to_join(free_bytes: int, database_bytes: int) -> bool:
 
 
 def why_probing_stops(reports: Reports, min_free_mb: int) -> str | None:
-    """Only if every majority has a store that is short of disk. One that is down is not known to be."""
+    """The reason to stop probing, if every majority has a store that is short of disk. One that is down is not known to
+    be."""
     short = [name for name, report in heard(reports).items() if report.free_mb < min_free_mb]
     if len(reports) - len(short) >= majority(reports):
         return None
@@ -33,7 +34,7 @@ def why_probing_stops(reports: Reports, min_free_mb: int) -> str | None:
 
 
 def better_leader(reports: Reports, me: str) -> str | None:
-    """For the leader `me`: a store that is up and has a far faster disk, if the leader's is slow."""
+    """A store that is up and has a far faster disk than the leader `me`, if the leader's is slow."""
     stores = heard(reports)
     others = {name: report.sync_ms for name, report in stores.items() if report.is_up and report.sync_ms}
     best = min(others, key=others.__getitem__, default=me)

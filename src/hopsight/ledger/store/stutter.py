@@ -33,7 +33,7 @@ class Timing:
 
 
 def watch(own: Member, others: Mapping[str, Member]) -> None:
-    """Never returns."""
+    """Watches the leader for ever, and takes the lead if it stutters."""
     while True:
         time.sleep(LOOK_S * random.uniform(0.5, 1.5))  # so as not to keep step with a stutter
         with contextlib.suppress(CallFailed):
@@ -55,7 +55,7 @@ def _take_lead_if_better(own: Member, others: Mapping[str, Member]) -> None:
 
 
 def stuttering_leader(leader_id: int, own: Timing, others: Mapping[str, Timing | None]) -> str | None:
-    """Its name, if we and a majority with us stall far less."""
+    """The leader's name, if we and a majority with us stall far less than it does."""
     answered = {name: timing for name, timing in others.items() if timing}
     for name, leader in answered.items():
         if leader.member_id == leader_id and leader.stalled > max(STALLED_SHARE, CONTRAST * own.stalled):
@@ -65,7 +65,7 @@ def stuttering_leader(leader_id: int, own: Timing, others: Mapping[str, Timing |
 
 
 def _time(member: Member) -> Timing | None:
-    """None if it did not always answer."""
+    """Measures how much a member stalls; None if it did not always answer."""
     began_at = answered_at = time.monotonic()
     stalled_s = 0.0
     while answered_at < began_at + TIMING_S:

@@ -83,7 +83,8 @@ def flag_full_disks(leader: Member, reports: Reports, min_free_mb: int) -> None:
 
 
 def shrink(member: Member, status: Message) -> None:
-    """etcd reuses freed pages, so its file grows only with a backlog. Gives the space back once that has drained.
+    """Defragments the database. etcd reuses freed pages, so its file grows only with a backlog. Gives the space back
+    once that has drained.
 
     A member answers nothing while it copies what is live, so this waits until that is little.
     """

@@ -67,7 +67,7 @@ def read_log(data_dir: Path) -> Log:
 
 
 def last_entries(data_dir: Path) -> list[Entry]:
-    """As far back as they follow each other without a gap."""
+    """The log's last entries, as far back as they follow each other without a gap."""
     entries = list[Entry]()
     for path in _files(data_dir):
         _LogFile(path, entries)
@@ -75,7 +75,8 @@ def last_entries(data_dir: Path) -> list[Entry]:
 
 
 def append(data_dir: Path, entries: Sequence[Entry]) -> None:
-    """To a sound log, as its etcd would for a leader: they overrule any in their places. All are added, or none."""
+    """Appends entries to a sound log, as its etcd would for a leader: they overrule any in their places. All are added,
+    or none."""
     path = _files(data_dir)[-1]
     file = _LogFile(path)
     term, vote, committed = file.numbers(_STATE) or (0, 0, 0)
@@ -220,7 +221,8 @@ class _LogFile:
         return True
 
     def _pass_over(self, data: mmap.mmap, offset: int) -> None:
-        """A damaged record that has kept its shape still has its place, and the checksum that the next begins from."""
+        """Skips a damaged record. A damaged record that has kept its shape still has its place, and the checksum that
+        the next begins from."""
         if self._entries is None:
             return
         if framed := _framed(data, offset):

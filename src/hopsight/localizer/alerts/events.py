@@ -68,13 +68,14 @@ WIDEST = dict(DETAILS.values())
 
 
 def direction_for(kind: Kind, direction: str) -> str:
-    """A loopback that goes up through a switch has crossed it east-west before, with the same flow inside. So a black
-    hole on the way up takes it at that crossing, and seems to spare what goes up."""
+    """The direction that an alert of that kind may claim. A loopback that goes up through a switch has crossed it
+    east-west before, with the same flow inside. So a black hole on the way up takes it at that crossing, and seems to
+    spare what goes up."""
     return "any" if (kind, direction) == ("blackhole", "across") else direction
 
 
 def without_refuted_causes(event: AlertEvent) -> AlertEvent:
-    """Neither outages nor a queue kill the same flows each time that they are sent."""
+    """Drops a queue from an event's causes once it is refuted. No queue kills the same flows each time."""
     is_refuted = event.kind == "blackhole" or event.congestion_ruled_out
     if not (is_refuted and event.either and event.either.causes[-1].kind == "full_queue"):
         return event
@@ -129,15 +130,16 @@ class Events:
         return event
 
     def findings(self, proof: Proof, now: float) -> Findings:
-        """Its fault's table, which one pass may ask for several times."""
+        """The findings for a proof's fault, cached because one pass may ask several times."""
         key = proof.fault.tobytes(), now
         if not self._read or self._read[0] != key:
             self._read = key, Findings(self._evidence, proof.fault, now, _share_of_runs(proof))
         return self._read[1]
 
     def _link_or_switch(self, fault: np.void, findings: Findings) -> Either | None:
-        """A link is named alone only once the others have been spared. To name just its switch would not be saying
-        less, since the fault may be at the far end. A host's port and a dead link have had other controls."""
+        """The two causes to list, if a link cannot yet be told from its whole switch. A link is named alone only once
+        the others have been spared. To name just its switch would not be saying less, since the fault may be at the far
+        end. A host's port and a dead link have had other controls."""
         graph, port = self._site.graph, int(fault["port"])
         if port == NONE or graph.far_port[port] == NONE or findings.of["link"].shown or np.isinf(fault["precise"]):
             return None
@@ -202,7 +204,8 @@ class Events:
         return fault, aim
 
     def _from_old_form(self, node: int, event: Part) -> list[int]:
-        """That gave whether copies were shown, the ways that were hit, and the stage. The alert names the rest."""
+        """Converts an older signature, which gave whether copies were shown, the ways that were hit, and the stage. The
+        alert names the rest."""
         (is_shown, ways, stage), site = event.signature, self._site
         if event.peer:
             parts = [(BY_PORT + stage, side) for side in (UPPER, LOWER)]
@@ -226,7 +229,7 @@ class Events:
         return [place, slot, own_port, mode, traffic, sort, pattern, way, cell, port, site.fabric.fingerprint]
 
     def _find_part(self, node: int, event: Part, slot: int, way: int) -> tuple[int, int]:
-        """Its place, and a port of it. Another topology numbers both anew, so they are found by the alert's names."""
+        """A part's place and a port of it, found by the alert's names since another topology numbers both anew."""
         site, places, stage, kind = self._site, self._evidence.places, slot & 1, slot & ~1
         side = way & 1 if stage else way >> 1
         named = self.naming.ports_named(node, event)
@@ -249,7 +252,8 @@ class Events:
         return int(self._site.graph.chip[hop["ports"][slot & 1]]) if BY_CHIP <= slot < BY_PORT else None
 
     def of_whole_switch(self, event: AlertEvent, node: int) -> AlertEvent:
-        """For a fault beside another, unless both are shown to be links. The alert may leave out neither."""
+        """The event widened to its whole switch, for two faults that are not both shown to be links. The alert may
+        leave out neither."""
         whole: dict = dict.fromkeys(("peer", "interface", "chip")) | {"bundle": [], "peer_interfaces": []}
         whole["servers_affected"] = self.naming.servers_below(node)
         arms = [arm for arm in event.arms if arm.compares == "rate"]
@@ -308,8 +312,8 @@ class Events:
         return rows, np.flatnonzero(is_own & (last["node"] == node) & (last["way"] & 1 == side))
 
     def shows_only_refusal(self, proof: Proof, now: float) -> bool:
-        """Whether it shows no more than that a ToR ends no IP-in-IP. A fault that has ended may have left its uplinks
-        reading as dead, but replies now get home by them, and too few are lost there for a warning."""
+        """Whether the proof shows no more than that a ToR ends no IP-in-IP. A fault that has ended may have left its
+        uplinks reading as dead, but replies now get home by them, and too few are lost there for a warning."""
         evidence, node = self._evidence, int(proof.fault["node"])
         if node < self._site.fabric.first_tor or self._side_that_seems_dead(proof) != UPPER:
             return False
@@ -320,7 +324,7 @@ class Events:
         return bool(is_refusing and (not routed or routed[0]["rate"] < self._site.alerting.warning))
 
     def _listed(self, proof: Proof, now: float) -> tuple[np.ndarray, np.ndarray]:
-        """Its rows, and the hop at which each was lost. Loopbacks bound for a dead ToR never left a leaf that ends no
+        """The losses to list, and each one's hop. Loopbacks bound for a dead ToR never left a leaf that ends no
         IP-in-IP. What showed the ToR dead are then the probes for its hosts, which got no further than its links."""
         evidence, rows, fault = self._evidence, proof.rows, proof.fault
         last = last_hops(rows)["node"]
@@ -370,7 +374,7 @@ class Events:
         return [*lines, "Background loss: this is far more than a sound switch loses"]
 
     def kind(self, proof: Proof, silent_since: float, now: float) -> Kind:
-        """A switch is down if it has passed and copied nothing since then."""
+        """The alert's kind. A switch is down if it has passed and copied nothing since `silent_since`."""
         evidence, fault, node = self._evidence, proof.fault, int(proof.fault["node"])
         if fault["pattern"] == QUEUE:
             return "congestion"
@@ -401,7 +405,7 @@ class Events:
         return "blackhole" if is_black_hole and (evidence.flows.loudest(node) > 0.5 or not is_unlike) else "loss"
 
     def _may_be_dead(self, proof: Proof) -> bool:
-        """It has passed nothing since its last loss, and may soon be called down."""
+        """Whether the switch has passed nothing since its last loss, and may soon be called down."""
         fault = proof.fault
         is_like = (fault["mode"], fault["port"], fault["traffic"], fault["pattern"]) == (EATEN, NONE, ANY, OUTAGE)
         return bool(is_like and fault["rate"] > LOUD and self._passed_at(int(fault["node"])) < proof.lost_at)
@@ -415,7 +419,8 @@ class Events:
         return float(max(passed_at, evidence.baselines.answered_at[node]))  # copies may be late, and replies are not
 
     def _lost_probe(self, fault: np.void, row: np.void, at: int) -> LostProbe:
-        """`at` counts the prober as 0. A port that drops what it has just copied never passes it to the next hop."""
+        """One lost probe, as the alert lists it. `at` counts the prober as 0. A port that drops what it has just copied
+        never passes it to the next hop."""
         loss, seen_at = row["loss"], int(row["seen_at"])
         names = [None, *self._edge.hops_of(loss), None]
         is_routed = loss["nic"] >= 0

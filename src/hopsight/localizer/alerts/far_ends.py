@@ -10,8 +10,8 @@ from hopsight.topology.graph import ports_of
 
 
 def far_ends_in_use(evidence: Evidence, proof: Proof) -> list[int]:
-    """Those at the links that are not shut, on the sides where the copies of its losses end: where the probes came in
-    if it made no copy of them, and else where they were to leave."""
+    """The neighbours on links that are not shut, on the sides where the copies of the losses end: where the probes came
+    in if the switch made no copy of them, and else where they were to leave."""
     graph, node = evidence.site.graph, int(proof.fault["node"])
     ways = proof.rows["path"]["way"][np.arange(len(proof.rows)), proof.hops]
     sides = ways >> 1 if proof.fault["mode"] == EATEN else ways & 1

@@ -74,14 +74,14 @@ class GroupPages:
         return {name: text for name, (text, wait_s) in notes.items() if now - self._settled_since[name] > wait_s}
 
     def _is_planned(self, group: Group, now: float) -> bool:
-        """Work on all of either side accounts for it. Its last losses are told of a little after it ends."""
+        """Whether work on all of either side accounts for the group. Its last losses are told of after that ends."""
         return any(side and all(self._is_in_work(node, now) for node in side) for side in (group.stopped, group.above))
 
     def _is_in_work(self, node: int, now: float) -> bool:
         return now - self._worked_at.get(self._site.name_of(node), -math.inf) < SILENT_S
 
     def _page(self, group: Group, pages: list[AlertEvent], now: float) -> None:
-        """A switch with an alert of its own keeps that, if another can carry the page."""
+        """Writes a group's page. A switch with an alert of its own keeps that, if another can carry the page."""
         writer, nodes = self._writer, {self._site.name_of(node): node for node in group.suspects}
         told = next((said for said in pages if said.switch in nodes), None)
         if any(map(writer.is_writing, nodes)) or any(nodes.keys() <= {*said.suspects} for said in pages):

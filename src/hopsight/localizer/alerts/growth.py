@@ -56,7 +56,7 @@ class Pages:
         self._said[switch] = latest
 
     def note_closed(self, switch: str) -> None:
-        """It has no open alert, so the next to be seen is new, and not one that this localizer has just learnt of."""
+        """Notes that the switch has no open alert, so that the next one seen is new, and not one just learnt of."""
         self.forget(switch)
         self._paged_at[switch] = -math.inf
 
@@ -124,13 +124,13 @@ def _read_again(part: Part, paged_for: float) -> Part:
 
 
 def _paged_loss(old: Part, new: Part) -> float:
-    """As it would have read, had it been measured with the probes of `new`."""
+    """The loss that `old` paged for, as it would have read with the probes of `new`."""
     correction = new.share_lost / max(old.share_lost * change_in_loss(old, new), 1e-12)
     return (old.paged_loss or old.share_lost) * (correction if old.share_lost and new.share_lost else 1)
 
 
 def _told_loss(part: Part) -> float:
-    """Its estimate, or more if its interval reaches far above that, as when the count began before the fault."""
+    """A part's estimate, or more if its interval reaches far above that, as when the count began before the fault."""
     return max(part.share_lost, part.loss.high / WIDE_MARGIN if part.loss else 0)
 
 
@@ -153,8 +153,9 @@ def _growth(old: Part, new: Part, is_new: bool, is_belied: bool, aliases: list[s
 
 
 def _is_rise_shown(old: Part, new: Part) -> bool:
-    """Two rates from a few losses, or a few outages, may be ten times apart by chance. The interval of the rate that
-    was paged is taken to have been as wide as the last. A far greater rise pages however rough the two are."""
+    """Whether a rise is beyond chance: two rates from a few losses or outages may be ten times apart by chance. The
+    interval of the rate that was paged is taken to have been as wide as the last. A far greater rise pages however
+    rough the two are."""
     if not (old.loss and new.loss) or new.share_lost >= WIDE_MARGIN * LOSS_GROWTH * _paged_loss(old, new):
         return True
     return new.loss.low > INTERVAL_GAP * old.loss.high * _paged_loss(old, new) / _told_loss(old)

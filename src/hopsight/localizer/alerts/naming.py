@@ -43,15 +43,15 @@ class Naming:
         }
 
     def _interfaces(self, port: int) -> list[str]:
-        """Several for a bundle, which the graph has as one port."""
+        """A port's interfaces: several for a bundle, which the graph has as one port."""
         fabric, row = self._site.fabric, int(self._site.listed[port])
         own = fabric.ports(int(self._site.graph.owner[port]))
         is_member = (fabric.port_kind[own] == fabric.port_kind[row]) & (fabric.port_peer[own] == fabric.port_peer[row])
         return [fabric.port_name[own.start + at] or f"port {at}" for at in np.flatnonzero(is_member).tolist()]
 
     def ports_named(self, node: int, event: Part) -> list[int]:
-        """Those to its peer, the likeliest first; or, if that has been renamed, the one with its interface. A part
-        that names no link may still be followed at one."""
+        """The ports to a part's peer, the likeliest first; or, if that has been renamed, the one with its interface. A
+        part that names no link may still be followed at one."""
         site, ports = self._site, all_ports_of(self._site.graph, node).tolist()
         to_peer = [at for at in ports if site.name_of(site.graph.peer[at]) == (event.peer or event.signature_peer)]
         to_peer.sort(key=lambda at: event.interface not in self._interfaces(at))  # a host may have two NICs there
@@ -63,7 +63,7 @@ class Naming:
         return tuple(at for at in ports_of(site.graph, node) if len(site.fabric) <= site.graph.peer[at] < site.nodes)
 
     def port_of(self, node: int, part: Part) -> int:
-        """NONE unless it is a link that the topology has."""
+        """A part's port; NONE unless it is a link that the topology has."""
         if (key := (node, part.place)) not in self._ports:
             self._ports[key] = next(iter(self.ports_named(node, part)), NONE) if part.peer else NONE
         return self._ports[key]
@@ -81,26 +81,26 @@ class Naming:
         return part if port == NONE else part.model_copy(update=self.of_link(node, port))
 
     def servers_of(self, node: int, parts: list[Part]) -> int | None:
-        """Those whose traffic can cross any of them, each counted once."""
+        """The number of servers whose traffic can cross any of the parts, each counted once."""
         lower_ends = {end for part in parts for at in self._ports_in(node, part) for end in self._lower_ends(node, at)}
         if node in lower_ends:  # what else is below it adds nothing
             lower_ends &= {node, *self._site.graph.peer[side_ports(self._site.graph)].tolist()}
         return self.servers_below(*sorted(lower_ends))
 
     def _ports_in(self, node: int, part: Part) -> list[int]:
-        """NONE for the whole switch. Also for a chip of one that has servers above the racks: theirs is not known."""
+        """A part's ports, or NONE for the whole switch, and for a chip if the switch has servers above the racks."""
         graph = self._site.graph
         if part.peer or part.chip is None or self._site.name_of(node) in self._fleet.upper_switches:
             return [self.port_of(node, part)]
         return [port for port in ports_of(graph, node) if graph.chip[port] == part.chip] or [NONE]
 
     def _lower_ends(self, node: int, port: int) -> tuple[int, ...]:
-        """The servers at both ends of a side link are behind it."""
+        """The ends below which a part's servers hang. The servers at both ends of a side link are behind it."""
         graph = self._site.graph
         return (node, int(graph.peer[port])) if port >= graph.sides[-1] else (self._lower_end(node, port),)
 
     def _lower_end(self, node: int, port: int) -> int:
-        """Of that port's link, the end that is nearer to the servers; NONE if the topology leaves that open."""
+        """The end of that port's link that is nearer to the servers; NONE if the topology leaves that open."""
         if port == NONE:
             return node
         site, peer, cabling = self._site, int(self._site.graph.peer[port]), self._cabling
@@ -110,7 +110,7 @@ class Naming:
         return NONE if len(ends) > 1 else node if site.name_of(node) in ends else peer
 
     def why_unproved(self, node: int, part: Part, dscps: list[int]) -> str | None:
-        """For an alert that ends though its link, or the class of traffic with one of those DSCPs, was not probed."""
+        """The reason to give for an alert that ends though its link, or its class of traffic, was not probed."""
         peer = part.peer or (part.signature_peer if part.chip is None else None)
         if peer and not self.ports_named(node, part):
             return f"the topology no longer has its link to {peer}, and its other links are clean"
@@ -127,8 +127,8 @@ class Naming:
         return self._servers[ends]
 
     def _count_servers(self, *ends: int) -> int | None:
-        """Each end is a switch, or a NIC as in `Graph.peer`. None if no probed host is below them, or if the
-        topology does not show which are."""
+        """How many servers hang below those ends. Each end is a switch, or a NIC as in `Graph.peer`. None if no probed
+        host is below them, or if the topology does not show which are."""
         site, fleet, folding = self._site, self._fleet, self._site.scope.folding
         is_end = np.isin(folding.node_of[: len(fleet)] if folding else np.arange(len(fleet)), ends)
         readings = (tiers.below(np.flatnonzero(is_end)) for tiers in tiers_over_servers(self._cabling))

@@ -67,7 +67,7 @@ class AlertWriter:
         return sorted(filter(self._owns, still))
 
     def had_fired_again(self, switch: str) -> bool:
-        """Of one that is `reopened`: whether the ledger has lost a later alert too, which was open."""
+        """Whether the ledger has also lost a later alert, which was open, of a switch that is `reopened`."""
         return self._lost_open.get(switch, False)
 
     def keep_open(self, switch: str) -> None:
@@ -77,7 +77,7 @@ class AlertWriter:
         return switch in self.maintenance
 
     def is_writing(self, switch: str) -> bool:
-        """From `write` until `open` shows what came of it."""
+        """True from `write` until `open` shows what came of it."""
         return switch in self._writing or switch in self._in_doubt
 
     def write(self, event: AlertEvent, now: float) -> bool:
@@ -126,14 +126,14 @@ class AlertWriter:
             self._refresh()
 
     def _refresh(self) -> None:
-        """Calls are answered in order, so a reading that is still to be answered began after any answered write."""
+        """Reads the ledger again. Calls are answered in order, so a pending reading began after any answered write."""
         if not self._reading:
             self._reading = True
             self._ledger_client.ask("maintenance", then=self._note_maintenance)
             self._ledger_client.ask("latest_alerts", then=partial(self._refreshed, self._now))
 
     def _note_maintenance(self, works: list[Maintenance] | Exception) -> None:
-        """If this fails, the ledger itself still refuses a new alert for a switch in maintenance."""
+        """Takes the list of maintenance. If reading it failed, the ledger itself still refuses new alerts there."""
         if not isinstance(works, Exception):
             self.maintenance = {work.switch for work in works}
 
@@ -158,7 +158,7 @@ class AlertWriter:
         self._own_open = set(filter(self._owns, self._claims))  # a switch may have left the topology since
 
     def _forget(self, lost: AlertEvent) -> None:
-        """The ledger has gone back, as after a restore. It would refuse any event that followed this one."""
+        """Forgets an event that the ledger has lost, as in a restore, since it would refuse any that followed it."""
         self._counters["alerts_forgotten"] += 1
         del self.latest[lost.switch]
         self._own_open.discard(lost.switch)
@@ -182,8 +182,8 @@ class AlertWriter:
 
 
 def _came_before(kept: AlertEvent, end: AlertEvent, learnt: dict[int, float]) -> bool:
-    """Or else another localizer has written it since the ledger went back. Their clocks are compared only if this one
-    never learnt of an event with that `seq`."""
+    """Whether the kept event came before `end`, and was not written by another localizer since the ledger went back.
+    Their clocks are compared only if this one never learnt of an event with that `seq`."""
     return kept.seq < end.seq and (learnt[kept.seq] == kept.at if kept.seq in learnt else kept.at < end.at)
 
 

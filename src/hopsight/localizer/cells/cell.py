@@ -58,17 +58,17 @@ def site_of(site: Site, cell: int, folded: Callable[[int], Folding] | None = Non
 
 
 class Edge:
-    """Between a core and the fleet. This one is for a fleet of one cell, where nothing needs translating."""
+    """Translates between a cell's core and the fleet. This one, for a fleet of one cell, changes nothing."""
 
     def __init__(self, site: Site) -> None:
         self._site = site
 
     def begin(self, watch: Watch) -> None:
-        """Call it whenever the core starts afresh."""
+        """Takes the decider's new state. Call it whenever the decider starts afresh."""
         self._watch = watch
 
     def read(self, received: list[tuple[str, tuple]], now: float) -> list[tuple[str, tuple]]:
-        """Call it at every tick. Returns the messages as the core is to read them."""
+        """Returns the messages as the decider is to read them. Call it at every tick."""
         for _, message in received:
             if isinstance(message, Evidence) and len(message.losses):
                 self._watch.dispatcher.traced.add(message.losses, message.losses, now)
@@ -83,7 +83,7 @@ class Edge:
         return []
 
     def with_others(self, avoided: Avoided) -> Avoided:
-        """With the switches that other cells have the baseline go round."""
+        """Adds the switches that other cells have the baseline go round."""
         return avoided
 
     def hops_of(self, loss: np.void) -> list[str | None]:
@@ -95,7 +95,7 @@ class Edge:
         return self._site.fabric.nic_host[int(loss["nic"])]
 
     def orders(self, orders: Orders, now: float) -> dict[str, Orders]:
-        """For each prober."""
+        """The orders for each prober."""
         return dict.fromkeys(orders.probers, orders)
 
     def view(self, view: Coverage) -> Coverage:
@@ -154,8 +154,9 @@ class CellEdge(Edge):
         return self._paths.host(loss)
 
     def orders(self, orders: Orders, now: float) -> dict[str, Orders]:
-        """Only the probers of its racks send its probes. While some racks have none, any may be taking them over.
-        Among several fabrics, loopbacks are shared by all that can send them, and some are for another building."""
+        """The orders for each prober. Only the probers of the cell's racks send its probes. While some racks have none,
+        any may be taking them over. Among several fabrics, loopbacks are shared by all that can send them, and some are
+        for another building."""
         owned_racks = self._folding.owned[self._site.fabric.first_tor : len(self._site.fabric)]
         limits = ((rack, rate) for rack, rate in orders.limited_racks if owned_racks[rack])
         each = 1.0 * orders.streams["run"] * (orders.streams["purpose"] != BOOST)
@@ -179,8 +180,8 @@ class CellEdge(Edge):
         return found
 
     def _in_fleet(self, rows: np.ndarray) -> np.ndarray:
-        """Probes for a stand-in's hosts go to any of its racks, and loopbacks to its first member. Those for one
-        traced flow name the fleet's NIC already."""
+        """The cell's orders in the fleet's numbers. Probes for a stand-in's hosts go to any of its racks, and loopbacks
+        to its first member. Those for one traced flow name the fleet's NIC already."""
         if not len(rows):
             return rows
         rows = rows.view(np.uint8).copy().view(rows.dtype)
@@ -193,8 +194,8 @@ class CellEdge(Edge):
         return rows
 
     def _own_boosts(self, boosts: np.ndarray) -> np.ndarray:
-        """Every cell on a lost loopback's route hears of it. It is boosted by that of the switches at which it turns
-        down again, which alone has no stand-in on the route."""
+        """The boosts that are this cell's to order. Every cell on a lost loopback's route hears of it. It is boosted by
+        that of the switches at which it turns down again, which alone has no stand-in on the route."""
         if not len(boosts):
             return boosts
         graph, is_loopback = self._site.graph, boosts["kind"] == SWITCHES
@@ -203,7 +204,7 @@ class CellEdge(Edge):
         return pick(boosts, self._folding.owned[np.where(is_loopback, above, tors)])
 
     def _avoided(self, avoided: Avoided) -> Avoided:
-        """Only its own switches and their links. It sees too little of the others, unless it is trying them."""
+        """What to avoid among the cell's own and tried switches and their links. It sees too little of others."""
         graph, owned, ports = self._site.graph, self._watch.trials.may_try, np.array(avoided.ports, int)
         ends = np.array([graph.owner[ports], graph.peer[ports]])
         ports = ports[owned[ends].any(axis=0) & ~self._folding.is_stand_in[ends].any(axis=0)]
@@ -211,7 +212,7 @@ class CellEdge(Edge):
         return Avoided(tuple(self._ports[ports].tolist()), *(tuple(self._folding.nodes[it].tolist()) for it in lists))
 
     def view(self, view: Coverage) -> Coverage:
-        """Of its own switches alone."""
+        """The view of the cell's own switches alone."""
         fabric, owned = self._site.fabric, self._folding.owned
         arrays = {name: it for name, it in vars(view).items() if isinstance(it, np.ndarray) and len(it) == len(fabric)}
         # A notice that names no switch here is a prober's, and the probers are the last nodes.

@@ -22,7 +22,7 @@ class CellPeers:
 
     @classmethod
     def of(cls, peers: Peers) -> "CellPeers":
-        """A node's own peers serve for a fabric of one cell."""
+        """Wraps a node's own peers for a fabric of one cell."""
         return peers if isinstance(peers, CellPeers) else cls(peers, holders := Holders(peers, 1), 0, holders.of)
 
     def live(self, role: str) -> list[str]:

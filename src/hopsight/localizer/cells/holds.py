@@ -18,7 +18,7 @@ class Holds:
         self._now = -math.inf
 
     def note_held(self, switches: Iterable[str], now: float) -> None:
-        """At each tick: those for which a change of topology lets it write no alert."""
+        """Notes, at each tick, the switches for which a change of topology lets no alert be written."""
         self._held_since, self._now = {name: self._held_since.get(name, now) for name in switches}, now
 
     def note_error(self, now: float) -> None:

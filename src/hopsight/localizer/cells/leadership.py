@@ -38,12 +38,12 @@ class Leadership:
             self._cut_off_at = now
 
     def is_warm(self, now: float) -> bool:
-        """Whether it has a full window of evidence."""
+        """Whether this localizer has a full window of evidence."""
         return now - max(self.active_since, self._cut_off_at) > WINDOW_S
 
     def is_in_charge(self, may_lead: bool, now: float) -> bool:
-        """One that has just come back, from a restart or from being cut off, knows too little to say what is healthy;
-        and one that stalls is slow."""
+        """A localizer that has just come back, from a restart or from being cut off, knows too little to say what is
+        healthy; and one that stalls is slow."""
         reaches = len(self._peers.live(PROBER)) + len(self._peers.live(ANALYZER))
         if all(theirs.reaches <= reaches for theirs, at in self._others.values() if now - at <= STALL_S):
             self._reached_all_at = now

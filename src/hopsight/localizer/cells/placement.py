@@ -21,7 +21,8 @@ Placement = list[list[str]]  # for each cell its holders, the preferred owner fi
 
 
 def homes(cells: int, localizers: Collection[str]) -> Placement:
-    """Owners are dealt out in turn, so cells of one kind, which have consecutive numbers, go to different ones."""
+    """Each cell's holders while every localizer is live. Owners are dealt out in turn, so cells of one kind, which have
+    consecutive numbers, go to different ones."""
     order = across_machines(localizers)
     return filled([[order[cell % len(order)]] for cell in range(cells)], localizers)
 
@@ -97,12 +98,13 @@ class Share:
             self._placed_here = sorted(ranks, key=ranks.__getitem__)
 
     def _may_take(self, cell: int, now: float) -> bool:
-        """To a localizer that has just woken, or is cut off, all the others seem dead and every cell its own."""
+        """Whether to take a cell now. To a localizer that has just woken, or is cut off, all the others seem dead."""
         is_in_touch = bool(self._peers.live(PROBER))
         return now - self._running_since > MEETING_S and (is_in_touch or self._peers.name in self._homes[cell])
 
     def _is_relieved(self, cell: int, is_prized: bool) -> bool:
-        """A prized cell is given up only once all who are to have it are warm."""
+        """Whether the cell's next holders have it, so that this one may let go. A prized cell is given up only once all
+        who are to have it are warm."""
         said = [self._holders.said.get(name) for name in self._placement[cell]]
         return all(holding and cell in (holding.warm if is_prized else holding.cells) for holding in said)
 

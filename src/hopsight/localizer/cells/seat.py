@@ -56,7 +56,7 @@ class Seat:
         return self._versions.translate(message, version, self.version, self._cell)
 
     def said(self, message: tuple) -> tuple[tuple, int] | None:
-        """With the tag of the version that it is now in. None if it is not to be sent."""
+        """A decider's message in the current topology, with that version's tag. None if it is not to be sent."""
         if self.is_learning:
             return None
         current = self._versions.current
@@ -98,11 +98,12 @@ class Seat:
 
     @property
     def stays_s(self) -> float:
-        """For how long it keeps the cell once its successor has begun."""
+        """For how long the decider keeps the cell once its successor has begun."""
         return HURRIED_S if self.drift.held else LEARNING_S
 
     def owns(self, switch: str) -> bool:
-        """The first cell answers for the alerts of switches that the topology no longer has."""
+        """Whether this decider answers for that switch's alerts. The first cell answers for the alerts of switches that
+        the topology no longer has."""
         site, versions = self.version.site, self._versions
         current = versions.current.site.fabric
         if switch in current.number:
@@ -153,8 +154,9 @@ class SeatLedgerClient:
         self._seat, self._ledger_client, self._holds = seat, ledger_client, holds
 
     def ask(self, method: str, *args: Any, then: Callable[[Any], None], by: float = math.inf) -> None:
-        """A decider that hears of too few of a switch's losses may still alert on it, but may not call it mended.
-        It leaves the alerts of those that are `held` to its successor."""
+        """Passes a call to the ledger, unless a change of topology bars it. A decider that hears of too few of a
+        switch's losses may still alert on it, but may not call it mended. It leaves the alerts of those that are `held`
+        to its successor."""
         if method == "publish_coverage":
             view = self._seat.view(args[0])
             if why := self._holds.blindness:

@@ -29,7 +29,7 @@ LINK_TEST_RUNS = 4  # chosen: a second, over a link that another cell has found 
 
 class Sharing:
     def __init__(self, watch: Watch, folding: Folding, folded: np.ndarray) -> None:
-        """It keeps `folded` up to date, which is `TruePaths.faults`."""
+        """Keeps `folded` up to date, which is `TruePaths.faults`."""
         self._folded, folded[:] = folded, 0
         self._watch, self._evidence, self._folding = watch, watch.evidence, folding
         self._graph, self._first_tor = watch.evidence.site.graph, watch.evidence.site.fabric.first_tor
@@ -89,7 +89,8 @@ class Sharing:
         return SharedFault(int(self._folding.nodes[node]), peers, list(fields[0].item()))
 
     def _beside_unseen(self, now: float) -> Iterator[int]:
-        """What is lost at a switch that sends no copies may be lost on a link, by its other end."""
+        """The neighbours of each losing switch that sends no copies. What is lost at a switch that sends no copies may
+        be lost on a link, by its other end."""
         for node, trial in self._watch.trials.items():
             is_losing = node < self._first_tor and (trial.fault is not None or trial.is_doubted)
             if is_losing and not self._evidence.mirrors.is_heard(now, node) and not self._evidence.is_dead(now, node):
@@ -116,7 +117,8 @@ class Sharing:
                     trials.take_referral(node, Aim(way, sort, port), now)
 
     def forget_old(self, now: float) -> None:
-        """Call it at every tick. At first, the others get as long to be heard from as their word lasts."""
+        """Forgets what the other cells said too long ago. Call it at every tick. At first, the others get as long to be
+        heard from as their word lasts."""
         self._checked_at = min(self._checked_at, now + LIFE_S)
         if now < self._checked_at + REPEAT_S / 2:
             return
@@ -143,7 +145,8 @@ class Sharing:
         return np.asarray(ports[np.isin(self._graph.peer[ports], self._here({*peers}))])
 
     def _in_cell(self, node: int, shared: SharedFault) -> np.void | None:
-        """None if it is on links that this cell does not have. Of a line chip it may have one port, or a whole side."""
+        """Another cell's fault in this cell's numbers; None if it is on links that this cell does not have. Of a line
+        chip it may have one port, or a whole side."""
         places, fault = self._evidence.places, np.array([tuple(shared.fields)], FAULT)[0]
         fault["node"], fault["place"] = node, fault["place"] + places.first[node]
         if is_narrow(fault):
@@ -159,7 +162,8 @@ class Sharing:
         return fault
 
     def link_tests(self) -> np.ndarray:
-        """Loopbacks go round a link once any cell has found it blocked. This one must then send its own to see that."""
+        """Loopbacks for the links that other cells have found blocked. Loopbacks go round a link once any cell has
+        found it blocked. This one must then send its own to see that."""
         graph, deaths, rows = self._graph, self._evidence.links.table["deaths"], []
         node_of, is_stand_in = self._folding.node_of, self._folding.is_stand_in
         for shared, _ in self._heard.values():
@@ -175,7 +179,7 @@ class Sharing:
         return self._here({switch for shared, _ in self._heard.values() for switch in shared.spared})
 
     def unsound(self) -> list[int]:
-        """Its own switches that are not healthy, for a link to another cell that nobody answers for yet."""
+        """The cell's own switches that are not healthy, for a link to another cell that nobody answers for yet."""
         graph, owned, ports = self._graph, self._folding.owned, self._watch.surveyor.lossy_links.lossy
         ends = np.array([graph.owner[ports], graph.peer[ports]])
         is_open = (~owned[ends] & (self._evidence.known.faults["rate"][ends] == 0)).any(axis=0)

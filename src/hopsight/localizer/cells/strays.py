@@ -11,7 +11,7 @@ class Strays:
         self._moved_to: dict[str, str] = {}  # the ToR of each such host
 
     def folded(self, health: MirrorHealth) -> MirrorHealth:
-        """Such a host is taken to be under its listed ToR, until its notice is `named`."""
+        """Puts moved hosts into the cell's numbers. A stray counts as under its listed ToR until it is `named`."""
         folding, fabric, moved = self._folding, self._folding.fabric, []
         for nic, tor in health.moved:
             if is_own := folding.owned[folding.node_of[tor]]:

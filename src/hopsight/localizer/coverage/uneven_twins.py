@@ -37,7 +37,7 @@ class UnevenTwins:
             self._lost_at[nodes] = at
 
     def review(self) -> None:
-        """Once in each period."""
+        """Updates `lossy`; call it once in each period."""
         evidence, uppers = self._evidence, slice(len(self._group))
         self._counts[self._period, SENT] = RECENT_S * evidence.baselines.rates[uppers, DOWN, :, LARGE].sum(axis=1)
         is_beside_fault = evidence.known.beside[uppers].max(axis=1) > BACKGROUND

@@ -20,7 +20,8 @@ class Unreachable:
         self.switches: set[int] = set()  # as of the last review
 
     def review(self, dark: Iterable[int], now: float) -> list[int]:
-        """The links to the `dark` switches, whose whole pod has stopped, only seem shut at times."""
+        """Returns the switches that no probe gets to. The links to the `dark` switches, whose whole pod has stopped,
+        only seem shut at times."""
         evidence, is_heard = self._evidence, self._evidence.mirrors.is_heard(now)
         self._overrun_at[evidence.mirrors.shares[:, 0, ANY_COPY] > OVERRUN_SHARE] = now
         unreachable = {*evidence.unreachable} - {*dark}
@@ -34,9 +35,10 @@ class Unreachable:
         return sorted(self.switches)
 
     def _would_show_dying(self, node: int, now: float) -> bool:
-        """A switch is off, and not dead, if no routed probe dies on its way to it. That is known only while a switch
-        above it has been copying a fair share of them. And one must pass loopbacks on, or all its links look shut.
-        A link may read as shut on slight odds, so at first all must have the full odds."""
+        """Whether probes that died on their way to the switch would have been seen. A switch is off, and not dead, if
+        no routed probe dies on its way to it. That is known only while a switch above it has been copying a fair share
+        of them. And one must pass loopbacks on, or all its links look shut. A link may read as shut on slight odds, so
+        at first all must have the full odds."""
         graph, passed_at = self._site.graph, self._evidence.links.table["passed_at"]
         links = self._evidence.links.table[graph.far_port[ports_of(graph, node, UPPER)]]
         if ((links["odds"] > -DEAD_ODDS) & (links["died_at"] > now - ACTIVE_S - RECENT_S)).any():

@@ -39,8 +39,8 @@ def sentences(evidence: Evidence, is_overloaded: bool) -> list[str]:
 
 
 def masked(evidence: Evidence, avoided: Avoided, now: float) -> list[int]:
-    """Beside a switch that drops many probes, a line chip may get none. And if loopbacks go round that switch, none
-    crosses those above it on the way from there."""
+    """The switches that a loud neighbour keeps from being tested in full. Beside a switch that drops many probes, a
+    line chip may get none. And if loopbacks go round that switch, none crosses those above it on the way from there."""
     site, faults = evidence.site, evidence.known.faults
     is_loud = (faults["rate"] > LOUD) & (faults["port"] == NONE) & (faults["pattern"] != QUEUE) & ~evidence.is_dead(now)
     loud = np.flatnonzero(is_loud).tolist()
@@ -61,7 +61,7 @@ def with_unreached_chips(site: Site, spared: tuple[int, ...]) -> list[int]:
 
 
 def _neighbours(site: Site, nodes: Iterable[int], side: int | None = None) -> set[int]:
-    """Those that are switches."""
+    """The switches next to those nodes."""
     peers = (peer for node in nodes for peer in site.graph.peer[ports_of(site.graph, node, side)].tolist())
     return {peer for peer in peers if peer < len(site.fabric)}
 

@@ -73,8 +73,8 @@ def best_weighing(
 def _weigh_best_fits(
     known: Known, node: int, rows: np.ndarray, pattern: int, least: float, work: np.ndarray
 ) -> tuple[Weighing | None, Weighing | None]:
-    """Whenever rivals take much of a fit's losses, the rest are fitted again. Returns the first weighing, and the one
-    that keeps the most losses."""
+    """Weighs the faults that best fit the losses. Whenever rivals take much of a fit's losses, the rest are fitted
+    again. Returns the first weighing, and the one that keeps the most losses."""
     others, first, best = floors_of(known, node, rows), None, None
     for _ in range(MOST_TRIES):
         [supposed] = best_fault(known.places, node, rows, others, pattern)
@@ -97,7 +97,7 @@ def _weigh_best_fits(
 
 
 def _is_misread(weighing: Weighing) -> bool:
-    """Whether its runs were read at a far higher rate than its own losses turned out to have."""
+    """Whether the fault's runs were read at a far higher rate than its own losses turned out to have."""
     return bool(
         weighing.fault["events"] > LEAST_EVENTS and weighing.supposed_rate > WIDE_MARGIN * weighing.fault["rate"]
     )
@@ -123,8 +123,8 @@ def _on_way_back_up(known: Known, node: int, rows: np.ndarray, work: np.ndarray)
 
 
 def _if_copies_were_missed(known: Known, weighing: Weighing, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
-    """A switch whose mirror misses most copies seems to eat them, and nothing can prove that. This weighs the fault
-    that fits the losses which it did copy."""
+    """Weighs a switch whose own mirror misses copies. A switch whose mirror misses most copies seems to eat them, and
+    nothing can prove that. This weighs the fault that fits the losses which it did copy."""
     node, is_unproved = int(weighing.fault["node"]), weighing.margin < RIVAL_ODDS and weighing.fault["mode"] == EATEN
     if not is_unproved or not len(copied := copied_rows(known, node, rows)):
         return None
@@ -233,8 +233,9 @@ def _without_uplinks(known: Known, weighing: Weighing, rows: np.ndarray, work: n
 
 
 def _by_telling_part(known: Known, weighing: Weighing, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
-    """A fault of a ToR with one working uplink may be proved by a part of it. That is the link, if the hosts seem to
-    lose just as much. Or else it is the way to the hosts, whose losses the link's may far outnumber."""
+    """Weighs the part of a ToR's fault that can be told from its rivals. A fault of a ToR with one working uplink may
+    be proved by a part of it. That is the link, if the hosts seem to lose just as much. Or else it is the way to the
+    hosts, whose losses the link's may far outnumber."""
     fault, places = weighing.fault, known.places
     if (port := last_uplink(known, fault)) == NONE:
         return None

@@ -36,29 +36,30 @@ class Group(NamedTuple):
 
 
 def swallowing_tor(site: Site, tor: int) -> Either:
-    """It copies all that it is sent, and nothing comes back."""
+    """The causes for a ToR that copies all that it is sent, and from which nothing comes back."""
     sound = _cause(site, "hosts_and_ip_in_ip", [tor], "it ends no IP-in-IP and its hosts are off or silent")
     causes = [_cause(site, "fault", [tor], "it drops everything"), sound]
     return Either(seen=f"nothing leaves {site.name_of(tor)}", causes=causes)
 
 
 def unreached_rack(site: Site, tor: int) -> Either:
-    """It copies loopbacks, and no probe for its hosts. Some ToRs drop those before they copy if the hosts' ports are
-    down, and some withdraw the rack's route from leaves that keep a summary."""
+    """The causes for a ToR that copies loopbacks, and no probe for its hosts. Some ToRs drop those before they copy if
+    the hosts' ports are down, and some withdraw the rack's route from leaves that keep a summary."""
     fault = _cause(site, "fault", [tor], "it drops everything for its hosts")
     causes = [fault, _cause(site, "rack_off", [tor], "its whole rack was switched off")]
     return Either(seen=f"nothing reaches the hosts of {site.name_of(tor)}", causes=causes)
 
 
 def silent_beside_twins(site: Site, node: int, twins: list[int]) -> Either:
-    """No copy shows which of them a lost probe was sent to. Only the count and the timing put the losses on it."""
+    """The two causes for a switch that has fallen silent beside others that share its traffic. No copy shows which of
+    them a lost probe was sent to. Only the count and the timing put the losses on it."""
     text = f"it or its mirror was switched off just as {_names(site, twins, 'or')} began to drop that many"
     causes = [_cause(site, "fault", [node], "it is dead"), _cause(site, "fault", twins, text)]
     return Either(seen=f"{site.name_of(node)} has fallen silent, and its share of the probes is lost", causes=causes)
 
 
 def back_amid_losses(site: Site, node: int, twins: list[int]) -> Either:
-    """It was dead. No copy shows which of them the probes that still vanish were sent to."""
+    """The causes for a dead switch that forwards again, while probes still vanish at it or at its twins."""
     causes = [_cause(site, "fault", nodes, "the fault is in {}") for nodes in ([node], twins) if nodes]
     return Either(seen=f"{site.name_of(node)} forwards again, but probes still vanish at its level", causes=causes)
 
@@ -69,7 +70,7 @@ def back_with_earlier_fault(site: Site, node: int) -> Either:
 
 
 def unreachable(site: Site, node: int, may_be_off: bool, may_be_hosts: bool) -> Either | None:
-    """None if it can only be dead."""
+    """The causes for an unreachable switch; None if it can only be dead."""
     is_tor = node >= site.fabric.first_tor
     text = MIRROR_AND_HOSTS if is_tor else "the mirrors and hosts there stopped together"
     others = [_cause(site, "switched_off", [node], "it was switched off or its uplinks shut")] * may_be_off
@@ -79,7 +80,8 @@ def unreachable(site: Site, node: int, may_be_off: bool, may_be_hosts: bool) -> 
 
 
 def or_dead_links(site: Site, either: Either | None, node: int, above: list[int]) -> Either:
-    """A switch that no probe gets to looks dead, though the fault may be at the upper end of each way in."""
+    """Adds the switch's dead uplinks to the causes. A switch that no probe gets to looks dead, though the fault may be
+    at the upper end of each way in."""
     links = f"its link with {_names(site, above)} drops" if len(above) == 1 else "all its uplinks drop"
     dead_links = _cause(site, "link", [node, *above], f"{links} everything")
     return _with(either or Either(causes=[_cause(site, "fault", [node], "the fault is its own")]), dead_links)
@@ -101,7 +103,7 @@ def link_to_only_prober(site: Site, node: int, prober: int) -> Either:
 
 
 def link_or_switch(site: Site, node: int, peer: int) -> Either:
-    """No other link on that side of the switch could be compared with this one."""
+    """The two causes for a link that no other link on its side could be compared with."""
     link = _cause(site, "link", [node, peer], "the fault is on the link between {}")
     return Either(
         causes=[link, _cause(site, "fault", [node], "in {} itself: no other link on that side could be tested")]
@@ -109,7 +111,8 @@ def link_or_switch(site: Site, node: int, peer: int) -> Either:
 
 
 def switch_or_bundle(site: Site, node: int, peers: list[int]) -> Either:
-    """A dead member in each bundle takes the same flows as a fault of the switch."""
+    """The two causes for loss at a switch with bundles. A dead member in each bundle takes the same flows as a fault of
+    the switch."""
     text = f"on members of its bundles with {_names(site, peers, 'or')}"
     member = Cause(kind="link", switches=[*map(site.name_of, (node, *peers))], text=text)
     causes = [_cause(site, "fault", [node], "the fault is in {}"), member]
@@ -117,7 +120,7 @@ def switch_or_bundle(site: Site, node: int, peers: list[int]) -> Either:
 
 
 def stopped_twins(site: Site, stopped: list[int], rows: np.ndarray) -> Group:
-    """They share their traffic, and some of that dies."""
+    """The group for stopped switches that share their traffic, some of which dies."""
     texts = "one is dead and another was switched off", "more than one is dead"
     causes = [_cause(site, "fault", stopped, text) for text in texts]
     return Group(stopped, [], Either(seen=f"{_names(site, stopped)} are unreachable", causes=causes), rows)
@@ -126,7 +129,7 @@ def stopped_twins(site: Site, stopped: list[int], rows: np.ndarray) -> Group:
 def cut_off(
     site: Site, stopped: list[int], above: list[int], rows: np.ndarray, may_be_off: bool, may_be_hosts: bool
 ) -> Group:
-    """They are all that lies just below those above, which are still sent probes for them."""
+    """The group for stopped switches that are all that lies just below others, which still get probes for them."""
     drop = "{} drop" + "s" * (len(above) == 1) + " everything for them"
     causes = [_cause(site, "fault", stopped, "they are dead"), _cause(site, "fault", above, drop)]
     if may_be_off:
@@ -139,7 +142,7 @@ def cut_off(
 
 
 def cut_off_alone(site: Site, tor: int, above: list[int], rows: np.ndarray, may_be_hosts: bool = False) -> Group:
-    """Those above are still sent probes for it."""
+    """The group for one stopped ToR, for which the switches above are still sent probes."""
     drop = "{} drop" + "s" * (len(above) == 1) + " everything for it"
     causes = [_cause(site, "fault", [tor], "it is dead"), _cause(site, "fault", above, drop)]
     causes += [_cause(site, "hosts_and_mirror", [tor], MIRROR_AND_HOSTS)] * may_be_hosts
@@ -147,7 +150,7 @@ def cut_off_alone(site: Site, tor: int, above: list[int], rows: np.ndarray, may_
 
 
 def with_its_probers(site: Site, top: int, probers: list[int], vanished: tuple[int, ...]) -> Group:
-    """It is their only way in, and no other prober's probes cross it."""
+    """The group for a top switch that is some probers' only way in, and that no other prober's probes cross."""
     names, its = _names(site, probers), "its link" if len(probers) == 1 else "their links"
     causes = [
         _cause(site, "fault", [top], "it is dead"),

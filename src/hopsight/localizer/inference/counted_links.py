@@ -9,8 +9,9 @@ from hopsight.topology.graph import UPPER, first_tor_of, ports_of
 
 
 def is_count_misled(known: Known, fault: np.void) -> bool:
-    """For a ToR's link that no loopback can test. Its leaf is cleared by how few runs the other ToRs lose on unknown
-    links. While one of their leaves is known to eat whole runs, those are all put on that fault, and clear nothing."""
+    """Whether the count may mislead about a ToR's link that no loopback can test. Its leaf is cleared by how few runs
+    the other ToRs lose on unknown links. While one of their leaves is known to eat whole runs, those are all put on
+    that fault, and clear nothing."""
     graph, node = known.places.graph, int(fault["node"])
     if node < first_tor_of(graph) or fault["mode"] == EATEN or fault["pattern"] == RANDOM:
         return False

@@ -16,8 +16,8 @@ from hopsight.topology.graph import UPPER
 
 
 def weigh_as_dead(evidence: Evidence, node: int, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
-    """None unless it is such a switch, and no rival comes close. A top switch is left to its links from the probers:
-    with one prober, all its losses lie on one link, which proves nothing against a whole switch."""
+    """Weighs a lifeless twin of a lifeless switch; None if a rival comes close. A top switch is left to its links from
+    the probers: with one prober, all its losses lie on one link, which proves nothing against a whole switch."""
     twin = evidence.twins.twin_of(node)
     if node not in evidence.lifeless or twin not in evidence.lifeless or evidence.site.graph.level[node] == 0:
         return None
@@ -27,7 +27,8 @@ def weigh_as_dead(evidence: Evidence, node: int, rows: np.ndarray, work: np.ndar
 def weigh_as_dead_alone(
     evidence: Evidence, node: int, rows: np.ndarray, work: np.ndarray, now: float
 ) -> Weighing | None:
-    """The same for one between the top and the racks that has stopped by itself, once its copies have ceased too."""
+    """Weighs a switch between the top and the racks as dead, if it has stopped by itself and its copies have ceased
+    too."""
     is_between = evidence.site.graph.level[node] > 0 and node < evidence.site.fabric.first_tor
     if not is_between or node not in evidence.lifeless or evidence.mirrors.is_heard(now, node):
         return None

@@ -83,7 +83,7 @@ class Case:
 
     @cached_property
     def are_only_loopbacks(self) -> bool:
-        """Whether it takes hardly anything but runs of loopbacks to their end, as a policer or a shut link does."""
+        """Whether the fault takes little but runs of loopbacks to their end, as a policer or a shut link does."""
         return not self.is_dead and policed.is_like_a_policer(self.own_losses)
 
     def are_too_few(self, which: np.ndarray) -> bool:
@@ -119,7 +119,7 @@ def _may_have_been_refused(evidence: Evidence, weighing: Weighing) -> np.ndarray
 
 
 def may_be_background(case: Case) -> bool:
-    """Too few runs have lately lost probes there, for the false-alarm budget or for a warning."""
+    """Whether too few runs have lately lost probes there, for the false-alarm budget or for a warning."""
     site, weighing = case.evidence.site, case.weighing
     if case.events < case.least_events or len(case.times) < LEAST_EVENTS - 1 or case.now - case.times[-1] > SILENT_S:
         return True
@@ -131,8 +131,8 @@ def may_be_background(case: Case) -> bool:
 
 
 def has_a_rival(case: Case) -> bool:
-    """An explanation without this switch comes close. A host's port needs twice the odds: a switch has dozens, and each
-    has a queue and a host of its own."""
+    """Whether an explanation without this switch comes close. A host's port needs twice the odds: a switch has dozens,
+    and each has a queue and a host of its own."""
     evidence, weighing, port = case.evidence, case.weighing, case.fault["port"]
     is_at_host = port != NONE and evidence.site.graph.far_port[port] == NONE
     by_own_hosts = evidence.upper_hosts.odds_for(case.fault, case.now) if weighing.rival == NONE else 0
@@ -140,30 +140,30 @@ def has_a_rival(case: Case) -> bool:
 
 
 def is_of_other_probes(case: Case) -> bool:
-    """Its runs were read at a rate that its own losses do not bear out, or a policer's losses pad out its count."""
+    """Whether the runs were read at a rate that the fault's losses do not bear out, or a policer pads out its count."""
     is_misread = not case.is_congestion and case.weighing.supposed_rate > WIDE_MARGIN * case.rate
     return is_misread or (not case.is_dead and policed.is_padded(case.evidence, case.weighing))
 
 
 def lacks_known_paths(case: Case) -> bool:
-    """Most losses may have been on one link, at a neighbour, at a host, or at a switch that the topology lacks."""
+    """Whether most losses may have been on one link, at a neighbour, at a host, or at a switch not in the topology."""
     return case.are_too_few(case.placed)
 
 
 def lacks_spared_rivals(case: Case) -> bool:
-    """Most placed losses are from moments of trouble nearby, or too few are sure and recent enough to list."""
+    """Whether most placed losses are from moments of trouble nearby, or too few are sure and recent enough to list."""
     return case.are_too_few(case.counted) or not len(case.listed)
 
 
 def lacks_witnesses(case: Case) -> bool:
-    """Only a mirror's silence tells its losses from its hosts', and nothing shows that this mirror was working."""
+    """Whether only a mirror's silence tells the losses from the hosts', with no sign that this mirror was working."""
     if look_alikes.may_still_forward(case.evidence, int(case.fault["node"]), case.now):
         return True
     return not case.is_dead and look_alikes.rests_on_unwitnessed_runs(case.evidence, case.weighing, case.counted)
 
 
 def may_be_sound_gear(case: Case) -> bool:
-    """A deep queue or a policer of IP-in-IP would leave such runs, though the weighing does not allow for one."""
+    """Whether a deep queue or a policer of IP-in-IP, for which the weighing does not allow, would leave such runs."""
     evidence, weighing, now = case.evidence, case.weighing, case.now
     if look_alikes.is_like_a_deep_queue(evidence, weighing, now) or may_end_one_family(evidence, weighing):
         return True
@@ -174,8 +174,8 @@ def may_be_sound_gear(case: Case) -> bool:
 
 
 def may_be_one_burst(case: Case) -> bool:
-    """Its losses span no more time than one burst does, or than a link takes to be shut. One outage of a whole switch
-    may by chance take the probes of one link alone, so a link needs several."""
+    """Whether the losses span no more time than one burst does, or than a link takes to be shut. One outage of a whole
+    switch may by chance take the probes of one link alone, so a link needs several."""
     is_outage = case.fault["pattern"] == OUTAGE and not case.is_dead
     least_s = SILENT_S / 2 if case.is_congestion or case.are_only_loopbacks else SHUT_S if is_outage else RECENT_S / 2
     spells = len(np.unique(case.weighing.rows["sent_by"][case.recent] // (RECENT_S / 2)))
@@ -184,7 +184,7 @@ def may_be_one_burst(case: Case) -> bool:
 
 
 def has_unclear_links(case: Case) -> bool:
-    """The links that lose may be shut or flapping, or may be only part of a wider fault."""
+    """Whether the links that lose may be shut or flapping, or may be only part of a wider fault."""
     evidence, weighing, fault = case.evidence, case.weighing, case.fault
     if case.are_only_loopbacks and stopped.may_be_flapping(evidence, weighing):
         return True
@@ -194,7 +194,7 @@ def has_unclear_links(case: Case) -> bool:
 
 
 def may_be_far_ends(case: Case) -> bool:
-    """The fault is on one link, whose other end has wider trouble or can tell more of it."""
+    """Whether the fault is on one link, whose other end has wider trouble or can tell more of it."""
     if not case.is_dead and shares_outages_with_far_end(case.evidence, case.weighing):
         return True
     return link_faults.is_left_to_far_end(case.evidence, case.weighing, case.now)

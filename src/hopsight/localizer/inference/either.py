@@ -29,7 +29,8 @@ ROUGHLY_ALL = 0.25  # measured: a count that began before a switch stopped may p
 
 
 def of_proof(evidence: Evidence, fault: np.void, rows: np.ndarray, hops: np.ndarray, now: float) -> Either | None:
-    """None if the packets show the cause. `rows` are the losses that the alert lists, each lost at one of `hops`."""
+    """The causes that fit a proved fault alike; None if the packets show which it is. `rows` are the losses that the
+    alert lists, each lost at one of `hops`."""
     site, graph, port = evidence.site, evidence.site.graph, int(fault["port"])
     if fault["pattern"] == QUEUE or (rows["loss"]["flags"] & CORRUPTED).any():
         return None
@@ -76,7 +77,7 @@ def like_a_queue(evidence: Evidence, fault: np.void, rows: np.ndarray, now: floa
 
 
 def _beyond_bundles(evidence: Evidence, rows: np.ndarray, hops: np.ndarray) -> list[int]:
-    """If no copy shows where any of those probes went next: the switches that a bundle may have taken them to.
+    """The switches that a bundle may have taken those probes to, if no copy shows where any of them went next.
     Loopbacks clear only one member of each."""
     own, ahead = (rows["path"][np.arange(len(rows)), np.minimum(hops + step, rows["hops"] - 1)] for step in (0, 1))
     is_guessed = evidence.members.had_a_choice(rows["loss"])
@@ -113,7 +114,7 @@ def _is_lifeless_tor(evidence: Evidence, node: int, now: float) -> bool:
 
 
 def _is_only_way_in(evidence: Evidence, node: int) -> bool:
-    """For a switch that nothing passes: whether it has no twin, by which probes could try it from below."""
+    """Whether a switch that nothing passes has no twin, by which probes could try it from below."""
     graph = evidence.site.graph
     if node >= evidence.site.fabric.first_tor or not graph.level[node] or node not in evidence.lifeless:
         return False
@@ -132,7 +133,7 @@ def _leads_to_only_prober(evidence: Evidence, port: int, now: float) -> bool:
 
 
 class Stopped:
-    """See `groups.Stops`."""
+    """Finds the switches that have stopped: see `groups.Stops`."""
 
     def __init__(self, evidence: Evidence) -> None:
         self._evidence = evidence
@@ -155,7 +156,7 @@ class Stopped:
 
 
 def _twins(evidence: Evidence, now: float) -> Iterator[Group]:
-    """Routed probes die on their way to them, and no proved fault accounts for that."""
+    """The groups of twins on the way to which routed probes die, while no proved fault accounts for that."""
     site, twins, mirrors = evidence.site, evidence.twins, evidence.mirrors
     for pair in twins.losing():
         alike, above = twins.alike(pair[0]), site.graph.peer[ports_of(site.graph, pair[0], UPPER)].tolist()
@@ -188,7 +189,7 @@ def _stopped_rails(evidence: Evidence, has_stopped: np.ndarray, now: float) -> I
 
 
 def _cut_off(evidence: Evidence, now: float) -> Iterator[Group]:
-    """All the switches below some others have stopped, and probes are still sent their way: see evidence/cuts.py."""
+    """The groups of switches that have all stopped below others, while probes are still sent their way: see cuts.py."""
     site, cuts, rates, uppers = evidence.site, evidence.cuts, evidence.known.faults["rate"], dict[tuple, list[int]]()
     for upper in sorted(cuts.ends):
         if rates[upper] < ROUGHLY_ALL:
@@ -241,7 +242,7 @@ def _ended_above_tors(evidence: Evidence, now: float) -> tuple[np.ndarray, np.nd
 
 
 def _is_off(evidence: Evidence, node: int, now: float) -> bool:
-    """Whether it is a ToR that routing goes round, so that its leaves get probes only for its fellows."""
+    """Whether the node is a ToR that routing goes round, so that its leaves get probes only for its fellows."""
     fabric = evidence.site.fabric
     if node < fabric.first_tor or fabric.level[node] < 2 or _is_bonded(evidence, node):
         return False
@@ -250,7 +251,7 @@ def _is_off(evidence: Evidence, node: int, now: float) -> bool:
 
 
 def _is_bonded(evidence: Evidence, tor: int) -> bool:
-    """Then a probe that ends at a leaf may have been on its way to the other ToR of the pair."""
+    """Whether the ToR has a partner, to which a probe that ends at a leaf may have been on its way."""
     return bool(evidence.site.fabric.has_bonds and evidence.site.fabric.partner[tor] != tor)
 
 
@@ -262,8 +263,8 @@ def _are_long_silent(evidence: Evidence, now: float) -> np.ndarray:
 
 
 def _has_stopped(evidence: Evidence, tor: int, is_gone: bool) -> bool:
-    """Of a silent ToR. Unless it `is_gone`, routing went round it at first, so it may be back from a restart before
-    its mirror and its hosts. Then loopbacks must die on a link to it, as its routed probes do."""
+    """Whether a silent ToR has stopped. Unless it `is_gone`, routing went round it at first, so it may be back from a
+    restart before its mirror and its hosts. Then loopbacks must die on a link to it, as its routed probes do."""
     has_dead_link = (evidence.links.table["state"][_ways_in(evidence, tor)] == State.dead).any()
     if _is_bonded(evidence, tor) and not _looped_to_the_end(evidence, tor):
         is_gone = False
@@ -271,14 +272,14 @@ def _has_stopped(evidence: Evidence, tor: int, is_gone: bool) -> bool:
 
 
 def _ways_in(evidence: Evidence, node: int) -> np.ndarray:
-    """The ports that lead down to it, but for those of switches that are themselves off or dead."""
+    """The ports that lead down to the node, but for those of switches that are themselves off or dead."""
     graph = evidence.site.graph
     ports = graph.far_port[ports_of(graph, node, UPPER)]
     return np.asarray(ports[~np.isin(graph.owner[ports], evidence.lifeless)])
 
 
 def _stops_loopbacks(evidence: Evidence, node: int) -> bool:
-    """Whether they have died on each way in, and nothing has passed it since."""
+    """Whether loopbacks have died on each way into the node, and nothing has passed it since."""
     links = evidence.links.table[_ways_in(evidence, node)]
     has_passed = evidence.mirrors.passed_at[node] >= links["died_at"].max(initial=-np.inf)
     return bool(node in evidence.lifeless or (links["deaths"].all() and not has_passed))

@@ -41,7 +41,7 @@ def is_narrow(fault: np.void) -> bool:
 
 
 def _share_by_link(graph: Graph, wide: Weighing, port: int) -> float:
-    """Of the probes that it is set against, those that ECMP sent by that link, and whose losses were left out."""
+    """The share of a wide fault's probes that ECMP sent by that link, and whose losses were left out."""
     side, hops = side_of(graph, port), wide.own_hops
     could_take_it = ((hops["way"] >> 1 == side) | (hops["way"] & 1 == side)) & (wide.rows["loss"]["nic"] >= 0)
     links = len(ports_of(graph, graph.owner[port], side))

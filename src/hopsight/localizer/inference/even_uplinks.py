@@ -29,7 +29,7 @@ def needs_count_by_uplink(known: Known, fault: np.void) -> bool:
 
 
 def is_on_every_uplink(known: Known, weighing: Weighing) -> bool:
-    """Or at least on more than half of them."""
+    """Whether the ToR's loss is on every uplink, or at least on more than half of them."""
     fault, rows, places, node = weighing.fault, weighing.rows, known.places, int(weighing.fault["node"])
     if not needs_count_by_uplink(known, fault):
         return False
@@ -47,7 +47,7 @@ def is_on_every_uplink(known: Known, weighing: Weighing) -> bool:
 
 
 def odds_of_shared_outages(passed: np.ndarray, unplaced: float, moments: np.ndarray) -> float:
-    """Against the busiest link having had them, by how often the flow that was sent next was lost too. It is another
+    """The odds against the busiest link having had the losses, by how often the next flow was lost too. It is another
     flow, so it takes the same link only by chance. A whole switch's outage is still on for about half of the rest."""
     by_chance = (passed.max() + unplaced) / (passed.sum() + unplaced + 1e-9)
     if passed.sum() < ENOUGH * len(passed) or by_chance >= LARGE_SHARE:
@@ -57,7 +57,7 @@ def odds_of_shared_outages(passed: np.ndarray, unplaced: float, moments: np.ndar
 
 
 def odds_of_even_loss(passed: np.ndarray, lost: float) -> float:
-    """Against the link that passed the fewest runs having had all those that were lost; or up to half of the links."""
+    """The odds against all lost runs being on the link that passed the fewest, or on up to half of the links."""
     total, links = float(passed.sum()), len(passed)
     if lost <= 0 or passed.min() < max(total / links / 2, ENOUGH):
         return -np.inf  # too few to show that routing spreads them evenly

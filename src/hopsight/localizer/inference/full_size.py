@@ -86,8 +86,8 @@ def _is_on_one(ports: np.ndarray, events: np.ndarray) -> bool:
 
 
 def spares_other_uplinks(known: Known, fault: np.void, hops: np.ndarray) -> bool:
-    """For probes that vanished on one link down to a switch: whether nearly all were full-size, and it gets a good
-    share of those by other links. That loopbacks pass the link then does not put the loss in the switch."""
+    """Whether nearly all probes that vanished on one link down to a switch were full-size, and it gets a good share of
+    those by other links. That loopbacks pass the link then does not put the loss in the switch."""
     places, ports = known.places, np.array(ports_of(known.places.graph, int(fault["node"]), UPPER), np.int64)
     if np.mean(hops["cell"] & LARGE) < LARGE_SHARE:
         return False

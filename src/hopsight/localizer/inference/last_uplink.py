@@ -55,7 +55,7 @@ def are_out_of_use(known: Known, ports: np.ndarray) -> np.ndarray:
 
 
 def is_last_way_down(known: Known, port: int) -> bool:
-    """Whether its link is the only one in use down to its far end."""
+    """Whether the port's link is the only one in use down to its far end."""
     graph, far_port = known.places.graph, known.places.graph.far_port[port]
     uplinks = np.array(ports_of(graph, graph.peer[port], UPPER) if far_port != NONE else [], int)
     return bool(far_port in uplinks and are_out_of_use(known, uplinks[uplinks != far_port]).all())

@@ -22,7 +22,8 @@ def _dead_ports(evidence: Evidence, node: int) -> list[int]:
 
 
 def is_on_dead_links(evidence: Evidence, weighing: Weighing) -> bool:
-    """No policer and no shut link took those. But a dead neighbour says nothing of what is lost on the other links."""
+    """Whether most of the fault's lost loopbacks died on dead links, where no policer or shut link took them. But a
+    dead neighbour says nothing of what is lost on the other links."""
     rows, node = weighing.rows, int(weighing.fault["node"])
     looped = rows["loss"]["events"] * (weighing.shares > SURE) * (rows["loss"]["nic"] < 0)
     is_most = 2 * looped @ rows["is_on_dead_link"] >= looped.sum()
@@ -30,8 +31,9 @@ def is_on_dead_links(evidence: Evidence, weighing: Weighing) -> bool:
 
 
 def widened(evidence: Evidence, weighing: Weighing, now: float) -> np.void:
-    """Dead links to switches that have no other are one fault of this switch, or of a chip, if they are most of its
-    links. So is one lossy link, if the links that are hidden beside it lose too."""
+    """The fault, widened from one link to its chip or switch where that fits. Dead links to switches that have no other
+    are one fault of this switch, or of a chip, if they are most of its links. So is one lossy link, if the links that
+    are hidden beside it lose too."""
     graph, places, fault = evidence.site.graph, evidence.places, np.array([weighing.fault])[0]
     ports, by_detour = _dead_ports(evidence, fault["node"]), evidence.links.out_of_reach()
     ports = [at for at in ports if len(_dead_ports(evidence, graph.peer[at])) == 1 or graph.far_port[at] in by_detour]
@@ -57,14 +59,15 @@ def widened(evidence: Evidence, weighing: Weighing, now: float) -> np.void:
 
 
 def _are_most_links(evidence: Evidence, ports: list[int]) -> bool:
-    """More than half of those that their line chips have on the first one's side."""
+    """Whether these are over half of the links that their line chips have on the first one's side."""
     graph = evidence.site.graph
     beside = ports_of(graph, graph.owner[ports[0]], side_of(graph, ports[0]))
     return bool(2 * len(ports) > np.isin(graph.chip[beside], graph.chip[ports]).sum())
 
 
 def _is_lifeless_rail(evidence: Evidence, node: int) -> bool:
-    """A bare rail has no link but those to probers, so no other shows that it is all of the switch that is dead."""
+    """Whether the node is a rail with no spines that shows no sign of life. A bare rail has no link but those to
+    probers, so no other shows that it is all of the switch that is dead."""
     return node in evidence.lifeless and node >= evidence.site.fabric.first_tor and evidence.site.graph.level[node] == 0
 
 
@@ -77,7 +80,7 @@ def _is_still_dead(evidence: Evidence, fault: np.void) -> bool:
 
 
 def _do_detours_pass(evidence: Evidence, port: int, now: float) -> bool:
-    """Into that port's switch, over links that nothing else tests. Too few are sent to count in a weighing."""
+    """Whether loopbacks, too few for a weighing, pass into that port's switch over otherwise untested links."""
     graph, links = evidence.site.graph, evidence.links
     into = [at for at in links.out_of_reach() if graph.peer[at] == graph.owner[port]]
     return bool(into and links.table["passed_at"][into].min() > now - SHUT_S)
@@ -110,8 +113,8 @@ def may_be_on_more_links(evidence: Evidence, weighing: Weighing, now: float) -> 
 
 
 def is_left_to_far_end(evidence: Evidence, weighing: Weighing, now: float) -> bool:
-    """Whether its link's far end has a proved fault that may take these probes too. And one link of a line chip is not
-    told from the chip, so such a link is named from the end that has chips."""
+    """Whether the fault's link's far end has a proved fault that may take these probes too. And one link of a line chip
+    is not told from the chip, so such a link is named from the end that has chips."""
     graph, fault = evidence.site.graph, weighing.fault
     if not _may_be_either_end(graph, weighing):
         return False
@@ -124,5 +127,6 @@ def is_left_to_far_end(evidence: Evidence, weighing: Weighing, now: float) -> bo
 
 
 def _may_be_either_end(graph: Graph, weighing: Weighing) -> bool:
-    """The copies of a damaged probe show which end changed it."""
+    """Whether a fault on a link could be at either of its ends. The copies of a damaged probe show which end changed
+    it."""
     return bool(is_on_link.py_func(graph, weighing.fault) and not (weighing.rows["loss"]["flags"] & CORRUPTED).all())

@@ -28,10 +28,10 @@ MOMENT_S = 0.125  # chosen: a proof's losses span at least two of these
 
 
 def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.ndarray:
-    """As many rows as can be listed with hardly a chance that two are another's; none if three cannot. Those that a
-    policer may have taken give way to those that told the fault from it. So do those that may be from
-    before the fault began, and those that a known fault may have taken, whose rate is only an estimate. Then
-    those that may have met a gap in the copies."""
+    """The losses to list: as many as leave hardly a chance that two are another's, and none if three do not. Those that
+    a policer may have taken give way to those that told the fault from it. So do those that may be from before the
+    fault began, and those that a known fault may have taken, whose rate is only an estimate. Then those that may have
+    met a gap in the copies."""
     rows, mode, every = weighing.rows, weighing.fault["mode"], np.arange(len(weighing.rows))
     weights, own = rows["path"]["weights"], rows["path"]["weights"][every, weighing.hops, mode]
     doubts = 1 - weighing.shares * own + STRAY_SHAPE / WIDE_MARGIN * (weights.sum(axis=(1, 2)) - own)
@@ -60,7 +60,7 @@ def surest(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> np.nd
 
 
 def _shows_a_policer(weighing: Weighing) -> bool:
-    """Beside outages, and before it is known: it cuts runs of loopbacks short, which outages seldom do."""
+    """Whether runs of loopbacks are cut short beside outages, as by an unknown policer. Outages seldom do that."""
     fault, losses = weighing.fault, weighing.rows["loss"]
     is_like = (fault["pattern"], fault["mode"]) == (OUTAGE, SHOWN) and fault["rate"] < GROSS_LOSS
     return bool(is_like and ((losses["nic"] < 0) & (losses["flags"] & TAIL > 0)).any())
@@ -76,9 +76,10 @@ def _lacks_witness(weighing: Weighing) -> np.ndarray:
 
 
 def _by_far_end(evidence: Evidence, weighing: Weighing) -> np.ndarray:
-    """A probe that vanished on a link may be either end's. For each loss: of all that have lately vanished beside the
-    far end, the share that were on its other links. That speaks for a fault of its own, which is yet to be proved.
-    One that has been proved may be wider than its proof, so it counts by its rate, wherever it is."""
+    """How likely each loss is to be the far end's own. A probe that vanished on a link may be either end's. For each
+    loss: of all that have lately vanished beside the far end, the share that were on its other links. That speaks for a
+    fault of its own, which is yet to be proved. One that has been proved may be wider than its proof, so it counts by
+    its rate, wherever it is."""
     node, ends = weighing.fault["node"], _ends_of(weighing.rows)
     lately = evidence.log.after(weighing.rows["at"].max() - ACTIVE_S)
     others = _ends_of(lately)[(lately["loss"]["flags"] & UNMARKED == 0) & (lately["explained"] < BACKGROUND)]
@@ -108,8 +109,8 @@ def _spread_in_time(best: np.ndarray, moments: np.ndarray, doubts: np.ndarray) -
 
 
 def _way_left(egress: np.ndarray, rows: np.ndarray) -> np.ndarray:
-    """For damaged probes, the share of their way on which they may have been lost too, by another switch. The way
-    to a host ends with the last copy that its ToR makes."""
+    """The share of each damaged probe's way on which it may have been lost too, by another switch. The way to a host
+    ends with the last copy that its ToR makes."""
     losses = rows["loss"]
     is_seen_leaving = egress[losses["path"][np.arange(len(losses)), losses["outward_hops"] - 1]] != EGRESS_NONE
     end = np.where(losses["nic"] < 0, 2 * losses["hops"], 2 * losses["outward_hops"] - 2 + is_seen_leaving)

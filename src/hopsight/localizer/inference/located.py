@@ -71,7 +71,7 @@ def is_placed(evidence: Evidence, weighing: Weighing, now: float) -> np.ndarray:
 
 
 def _are_not_far_ends(evidence: Evidence, weighing: Weighing, is_shared: np.ndarray, now: float) -> np.ndarray | bool:
-    """For a fault on one link: which losses are not those of a wider fault at its far end. `is_shared` marks the ones
+    """Which losses of a fault on one link are not those of a wider fault at its far end. `is_shared` marks the ones
     whose copies would be the same."""
     fault, rows, known, events = weighing.fault, weighing.rows, evidence.known, weighing.sure_events.astype(float)
     # Most may have been dropped inside the switch, before its egress copy. But if the far end eats them, the few that
@@ -99,7 +99,7 @@ def _are_not_far_ends(evidence: Evidence, weighing: Weighing, is_shared: np.ndar
 
 
 def _losses_just_before(evidence: Evidence, fault: np.void, since: float, now: float, hidden_from: float) -> np.ndarray:
-    """Those of the round before the ones that `_other_links_in_view` gives, dated as if they were of that time."""
+    """The losses of the round before those that `_other_links_in_view` gives, dated as if they were of that time."""
     logged = _other_links_in_view(evidence, fault, since - RECENT_S, now, hidden_from)[1]
     older = take(logged, np.flatnonzero(logged["at"] < since - RECENT_S)).copy()
     older["at"] = since
@@ -197,8 +197,8 @@ def _are_not_further_on(
 
 
 def _had_controls(evidence: Evidence, node: int, side: int, sent_by: np.ndarray) -> np.ndarray:
-    """For losses at those times: whether the links of that side that now pass loopbacks were passing them then. One
-    that has only just begun to is not cleared of what it may have lost before."""
+    """For each of those times, whether the links of that side that now pass loopbacks were passing them then. One that
+    has only just begun to is not cleared of what it may have lost before."""
     graph, ports = evidence.site.graph, np.array(ports_of(evidence.site.graph, node, side), np.int64)
     ports = ports[graph.far_port[ports] != NONE]
     links = evidence.links.table[np.array([ports, graph.far_port[ports]])]
@@ -229,7 +229,7 @@ def _are_beyond_hosts(weighing: Weighing, own: np.ndarray, by_host: np.ndarray, 
 
 
 def _went_to_one(evidence: Evidence, node: int, now: float) -> bool:
-    """Of the replies that were lately last seen at that switch: whether those whose next hop is known were nearly all
+    """Whether the replies that were lately last seen at that switch, as far as their next hop is known, were nearly all
     bound for one neighbour, though routing uses others too. Then so were the rest, unless they are far more. It may eat
     them on a way through it that the loopbacks do not take. Without IP-in-IP no link reads as in use."""
     logged = evidence.log.after(now - ACTIVE_S)
@@ -248,11 +248,11 @@ def _went_to_one(evidence: Evidence, node: int, now: float) -> bool:
 def _other_links_in_view(
     evidence: Evidence, fault: np.void, since: float, now: float, hidden_from: float
 ) -> tuple[float, np.ndarray]:
-    """The far end is not cleared by a link whose losses are put on a proved fault: its own on that link, or one of
-    the switch there that loses more than `hidden_from`. Nor is it accused by those, or by other links that plainly
-    lose too: one, or any number if the loss is random and two links remain, since a fault of the far end would spare
-    none. This is the share of the probes on its other links that the remaining ones have, and the losses apart from
-    the hidden links'."""
+    """The share of the far end's other probes whose losses would show, and those losses. The far end is not cleared by
+    a link whose losses are put on a proved fault: its own on that link, or one of the switch there that loses more than
+    `hidden_from`. Nor is it accused by those, or by other links that plainly lose too: one, or any number if the loss
+    is random and two links remain, since a fault of the far end would spare none. This is the share of the probes on
+    its other links that the remaining ones have, and the losses apart from the hidden links'."""
     graph, places, faults = evidence.site.graph, evidence.places, evidence.known.faults
     far_port, theirs = int(graph.far_port[fault["port"]]), faults[graph.peer[fault["port"]]]
     others = np.setdiff1d(ports_of(graph, graph.owner[far_port], side_of(graph, far_port)), far_port)

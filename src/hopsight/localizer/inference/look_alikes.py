@@ -37,7 +37,7 @@ def spares_no_flow(weighing: Weighing) -> bool:
 
 
 def is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) -> bool:
-    """One that drops most of what meets it takes many short runs whole, as an outage does; but it spares some
+    """A queue that drops most of what meets it takes many short runs whole, as an outage does; but it spares some
     probes. No queue that is weighed drops so many, so a quiet fault can win the runs that it spoils in part, though
     that would hardly ever take two probes of one run."""
     fault, losses = weighing.fault, weighing.rows["loss"]
@@ -58,8 +58,9 @@ def is_like_a_deep_queue(evidence: Evidence, weighing: Weighing, now: float) -> 
 
 
 def may_still_forward(evidence: Evidence, node: int, now: float) -> bool:
-    """A ToR whose processor hangs sends no copies and ends no IP-in-IP, but it forwards. Above stalled hosts only
-    their late replies tell it from a dead one. A localizer that has never heard it waits until those can have come."""
+    """Whether a ToR that seems dead may still be forwarding. A ToR whose processor hangs sends no copies and ends no
+    IP-in-IP, but it forwards. Above stalled hosts only their late replies tell it from a dead one. A localizer that has
+    never heard it waits until those can have come."""
     links, mirrors = evidence.links, evidence.mirrors
     if math.isinf(mirrors.copied_at[node]) and mirrors.working_at[node] > now - ACTIVE_S:
         return node >= evidence.site.fabric.first_tor
@@ -78,9 +79,10 @@ def _are_unwitnessed(rows: np.ndarray) -> np.ndarray:
 
 
 def rests_on_unwitnessed_runs(evidence: Evidence, weighing: Weighing, is_sure: np.ndarray) -> bool:
-    """A weighing takes hosts and mirrors to fail apart from each other. They need not, so any number of such runs
-    prove nothing by themselves. The same switch must also have such losses that are witnessed, or that go to no host.
-    Of a ToR that passes nothing there can be none."""
+    """Whether the fault rests only on runs during which nothing showed its mirror to work. A weighing takes hosts and
+    mirrors to fail apart from each other. They need not, so any number of such runs prove nothing by themselves. The
+    same switch must also have such losses that are witnessed, or that go to no host. Of a ToR that passes nothing there
+    can be none."""
     fault, rows, node = weighing.fault, weighing.rows, int(weighing.fault["node"])
     events = rows["loss"]["events"] * is_sure
     witnessed = events @ ~_are_unwitnessed(rows)
@@ -111,9 +113,10 @@ def may_be_hosts(weighing: Weighing) -> np.ndarray:
 
 
 def had_a_mirror(evidence: Evidence, node: int, is_shown: bool, now: float) -> bool:
-    """A dead switch takes its mirror with it. One whose mirror had stopped before, while it still passed probes, was
-    not covered. Loopbacks may have been going round it, so the first of them to die can be seconds late. A gap
-    in a mirror takes nothing from the losses that its own copies have shown."""
+    """Whether the switch's mirror worked until it died. A dead switch takes its mirror with it. One whose mirror had
+    stopped before, while it still passed probes, was not covered. Loopbacks may have been going round it, so the first
+    of them to die can be seconds late. A gap in a mirror takes nothing from the losses that its own copies have
+    shown."""
     links, mirrors = evidence.links, evidence.mirrors
     if evidence.is_missed[node]:
         return True

@@ -32,7 +32,7 @@ def as_link(known: Known, weighing: Weighing, port: int, stage: int) -> np.void:
 
 
 def weigh_as_link(known: Known, wide: Weighing, rows: np.ndarray, work: np.ndarray) -> Weighing | None:
-    """For a wide fault that a rival comes close to: weighs the link with the most losses, if no other link of that side
+    """Weighs the link with the most losses of a wide fault that a rival comes close to, if no other link of that side
     can show a loss, or if it loses far more than they do. The far end's other links can then clear the far end."""
     fault, graph, ports = wide.fault, known.places.graph, wide.own_hops["ports"][:, link_stage(wide.fault)]
     events = wide.rows["loss"]["events"] * (
@@ -66,7 +66,7 @@ def weigh_as_link(known: Known, wide: Weighing, rows: np.ndarray, work: np.ndarr
 
 
 def _in_use(known: Known, ports: np.ndarray) -> np.ndarray:
-    """Those of the ports that do not lead to a prober that is down."""
+    """The ports, less those that lead to a prober that is down."""
     places, graph = known.places, known.places.graph
     is_used = places.total[places.of_port[ports, 0] + ENTERING].any(axis=(1, 2))
     return np.asarray(ports[is_used | (graph.level.take(graph.peer[ports], mode="clip") >= 0)])
@@ -114,9 +114,9 @@ def on_sole_link(known: Known, wide: Weighing) -> Weighing | None:
 
 
 def spares_other_ways(known: Known, fault: np.void, port: int, way: int, logged: np.ndarray) -> bool:
-    """For losses on one way through a switch, all on the uplink at that port: whether the probes that cross the same
-    link and take another way are lost far less. For the loopbacks that turn at the switch those are the routed probes,
-    and for any others they are those loopbacks. `logged` are all the losses since the fault's first."""
+    """Whether probes that cross the uplink at that port and take another way through its switch are lost far less than
+    those of the way that has all the losses. For the loopbacks that turn at the switch those are the routed probes, and
+    for any others they are those loopbacks. `logged` are all the losses since the fault's first."""
     places, graph, ends = known.places, known.places.graph, [port, known.places.graph.far_port[port]]
     # Loopbacks clear only one member of a bundle, and those that die on a blocked link are not logged.
     if places.is_bundle[port] or (known.links["state"][ends] >= State.blocked).any():

@@ -10,8 +10,9 @@ from hopsight.topology.graph import UPPER, ports_of
 
 
 def may_end_one_family(evidence: Evidence, weighing: Weighing) -> bool:
-    """The other family shows its links to be up, so they do not seem shut. It then loses that family's loopbacks from
-    every side, and none of its routed probes."""
+    """Whether the switch may merely have stopped ending one family's tunnels. The other family shows its links to be
+    up, so they do not seem shut. It then loses that family's loopbacks from every side, and none of its routed
+    probes."""
     is_ipv6 = np.array([traffic.family == 6 for traffic in evidence.site.probing.classes.values()])
     if is_ipv6.all() or not is_ipv6.any() or weighing.fault["rate"] < LOUD:
         return False

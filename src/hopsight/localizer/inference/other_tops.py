@@ -34,8 +34,8 @@ def are_lost_at_every_top(evidence: Evidence, weighing: Weighing, now: float) ->
 
 
 def spares_other_racks(evidence: Evidence, weighing: Weighing, now: float) -> bool:
-    """For a bare rail that seems to eat routed probes as they come from a prober: whether that prober's routed probes
-    pass its other links. Loopbacks cannot show that, since its firewall may spare them."""
+    """Whether a prober's routed probes pass its other links, while a bare rail seems to eat them as they come.
+    Loopbacks cannot show that, since its firewall may spare them."""
     site, fault, rows = evidence.site, weighing.fault, weighing.rows
     if fault["node"] < site.fabric.first_tor or not (is_there := _top_at(rows, ENTERING) == fault["node"]).any():
         return False

@@ -47,7 +47,7 @@ def weigh_as_whole_side(known: Known, wide: Weighing, rows: np.ndarray, work: np
 
 
 def lose_alike(known: Known, weighing: Weighing) -> bool:
-    """For a chip's fault: whether it has several links, and each has lost many probes, at about the same rate."""
+    """Whether a faulty chip has several links, and each has lost many probes, at about the same rate."""
     ports, lost_at = _ports_of_chip(known, weighing.fault).tolist(), _ports_of(weighing)
     events = weighing.rows["loss"]["events"]
     if len(ports) < 2 or any(events @ (lost_at == port) < 2 * LEAST_EVENTS for port in ports):

@@ -34,7 +34,7 @@ class Split(NamedTuple):
 def one_link_of(
     known: Known, wide: Weighing, rows: np.ndarray, work: np.ndarray, port: int = NONE, has_stood: bool = False
 ) -> tuple[Weighing, bool]:
-    """If the losses lie on a few links, one of them weighed without the others' losses: `port`, if it is among them.
+    """Returns one link weighed without the others' losses, if the losses lie on a few: `port`, if it is among them.
     Otherwise `wide` itself. Also whether more losses are needed to tell.
 
     `has_stood` says that `port` has for some seconds been known as the switch's one bad link.
@@ -66,8 +66,8 @@ def one_link_of(
 
 
 def _damages_more_than_counted(wide: Weighing) -> bool:
-    """Whether it seems to damage nearly every probe. Damaged probes are logged before they are counted, so the rate
-    of a wider place may then reach 1 as well, although its other links spare theirs."""
+    """Whether the fault seems to damage nearly every probe. Damaged probes are logged before they are counted, so the
+    rate of a wider place may then reach 1 as well, although its other links spare theirs."""
     is_damaged = wide.rows["loss"]["flags"] & CORRUPTED > 0
     return bool(wide.fault["rate"] > LARGE_SHARE and wide.shares @ is_damaged > wide.shares.sum() / 2)
 
@@ -79,7 +79,7 @@ def _weigh_link(
 
 
 def loses_beside(known: Known, rows: np.ndarray, fault: np.void) -> bool:
-    """For a fault on one port: whether several of those losses would be its own, were it on all of that side."""
+    """Whether several of those losses would be a port's fault's own, were that fault on all of its side."""
     graph, port, stage = known.places.graph, int(fault["port"]), int(fault["slot"]) & 1
     hops = rows["path"][np.arange(len(rows)), rows["seen_at"] + (fault["mode"] == EATEN)]
     is_beside = np.isin(hops["ports"][:, stage], ports_of(graph, int(fault["node"]), side_of(graph, port)))
@@ -89,8 +89,8 @@ def loses_beside(known: Known, rows: np.ndarray, fault: np.void) -> bool:
 
 
 def _lost_on_way_back(hops: np.ndarray, events: np.ndarray, stage: int) -> np.ndarray:
-    """If nearly all those hops use one link, either way: the ones that use it only at the other stage. A link that
-    loses both ways takes those too, so they say nothing against the other ports."""
+    """Marks the hops that use a link only at the other stage, if nearly all of them use that one link either way. A
+    link that loses both ways takes those too, so they say nothing against the other ports."""
     ports = hops["ports"]
     lost = np.bincount(ports.ravel() + 1, events.repeat(2), 2)[1:]
     is_on = ports == lost.argmax()
@@ -147,7 +147,7 @@ def _pair_of(known: Known, wide: Weighing, hops: np.ndarray, port: int) -> Split
 
 
 def ports_beside(graph: Graph, port: int) -> np.ndarray:
-    """That port and those that the next wider fault would hit: its line chip's on its side, or if it is the only such
+    """The port, and those that the next wider fault would hit: its line chip's on its side, or if it is the only such
     one, all of that side."""
     side = np.union1d(ports_of(graph, int(graph.owner[port]), side_of(graph, port)), port)
     on_chip = side[graph.chip[side] == graph.chip[port]]
@@ -155,7 +155,7 @@ def ports_beside(graph: Graph, port: int) -> np.ndarray:
 
 
 def _shows_loss(known: Known, ports: np.ndarray) -> np.ndarray:
-    """Not a link that is in doubt, nor one whose losses would be put on a fault at its far end."""
+    """Whether each link would show a loss: not if it is in doubt, or its losses would be put on its far end's fault."""
     peers = known.places.graph.peer[ports]
     is_hidden = (peers < len(known.faults)) & (known.faults["rate"][peers.clip(max=len(known.faults) - 1)] > 0)
     return np.asarray((known.links["state"][ports] == State.passing) & ~is_hidden)

@@ -32,15 +32,16 @@ def shape_of(weighing: Weighing) -> Shape:
 
 
 def _splits_flows(losses: np.ndarray) -> bool:
-    """Beyond what background does. Only a routed run is one flow, and one that was sprayed has `arrived` 1."""
+    """Whether some probes of a flow are lost and others spared, more often than background would do that. Only a routed
+    run is one flow, and one that was sprayed has `arrived` 1."""
     losses = losses[(losses["nic"] != NONE) & (losses["arrived"] > 1)]
     is_split = losses["flags"] & SCATTERED > 0
     return bool(is_split.sum() >= LEAST_EVENTS and losses["probes"] @ is_split > TINY_SHARE * losses["probes"].sum())
 
 
 def _takes_all_flows(fault: np.void, losses: np.ndarray) -> bool:
-    """A short run may be lost whole by chance, unless the fault takes runs whole as a rule. Heavy loss is told by
-    its repeats alone."""
+    """Whether the fault loses whole runs of loopbacks on any flow, unlike a black hole. A short run may be lost whole
+    by chance, unless the fault takes runs whole as a rule. Heavy loss is told by its repeats alone."""
     if fault["rate"] > GROSS_LOSS / 2:
         return False
     runs = losses[(losses["nic"] == NONE) & (losses["arrived"] >= (2 if fault["pattern"] == OUTAGE else LEAST_EVENTS))]

@@ -20,8 +20,8 @@ from hopsight.topology.graph import ACROSS, DOWN, NONE, ports_of, side_of
 
 
 def may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
-    """A link that is shut for moments kills the loopbacks that are pinned to it, of every class and size, and nothing
-    else: routing goes round it."""
+    """Whether a link that keeps being shut would explain the losses. A link that is shut for moments kills the
+    loopbacks that are pinned to it, of every class and size, and nothing else: routing goes round it."""
     graph, rows, fault = evidence.site.graph, weighing.rows, weighing.fault
     if fault["pattern"] != OUTAGE:
         return False
@@ -79,8 +79,9 @@ def may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
 
 
 def is_an_outage(evidence: Evidence, weighing: Weighing) -> bool:
-    """Both take whole runs of loopbacks. But a policer that lets many through runs dry in mid-run about as often, and
-    it takes no routed probe. Those need not show whose fault they are: they may seem lost by hosts, or on any link."""
+    """Whether the loss is an outage, and not a policer's. Both take whole runs of loopbacks. But a policer that lets
+    many through runs dry in mid-run about as often, and it takes no routed probe. Those need not show whose fault they
+    are: they may seem lost by hosts, or on any link."""
     fault, rows = weighing.fault, take(weighing.rows, np.flatnonzero(weighing.shares > SURE))
     if fault["pattern"] != OUTAGE or fault["rate"] > LARGE_SHARE:
         return False
@@ -96,9 +97,10 @@ def is_an_outage(evidence: Evidence, weighing: Weighing) -> bool:
 
 
 def is_switched_off(evidence: Evidence, fault: np.void) -> bool:
-    """Routing goes round nearly all the links from above to the switch, or to the far end of its link. Those carry
-    many routed probes. Each of its other links carries few, and beside a loud fault some seem dead by chance. Or
-    it may be the one that is off, of two that stopped at once."""
+    """Whether the switch, or the far end of its link, is off and not dead. Routing goes round nearly all the links from
+    above to the switch, or to the far end of its link. Those carry many routed probes. Each of its other links carries
+    few, and beside a loud fault some seem dead by chance. Or it may be the one that is off, of two that stopped at
+    once."""
     ends, links = _ends_of(evidence, fault), evidence.links
     # Below switches that end no IP-in-IP every link looks shut.
     avoided = [end for end in np.intersect1d(ends, links.avoided()).tolist() if not links.steady.lead_down_to(end)]
@@ -165,8 +167,9 @@ def were_lost_with_their_pod(evidence: Evidence, weighing: Weighing) -> np.ndarr
 
 
 def is_shut_the_other_way(evidence: Evidence, fault: np.void) -> bool:
-    """A link on which loopbacks die both ways is shut both ways, or dead both ways. If routing goes round it one way,
-    then the routed probes that seem to die the other way are those of another troubled link beside it."""
+    """Whether the fault's link is known to be shut in the other direction. A link on which loopbacks die both ways is
+    shut both ways, or dead both ways. If routing goes round it one way, then the routed probes that seem to die the
+    other way are those of another troubled link beside it."""
     graph, table = evidence.site.graph, evidence.links.table
     if not is_on_link.py_func(graph, fault):
         return False

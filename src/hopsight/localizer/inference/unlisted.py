@@ -19,8 +19,8 @@ from hopsight.topology.graph import LOWER, UP, UPPER, is_above, ports_of
 def may_have_gone_elsewhere(
     evidence: Evidence, rows: np.ndarray, named: np.ndarray, hop: np.void, rate: float, now: float
 ) -> bool:
-    """For routed losses whose last copy is from that hop, and whose next hop no copy showed. `named` are the fault's
-    other losses on that side of the switch."""
+    """Whether routed probes whose last copy is from that hop, and whose next hop no copy showed, may have gone to a
+    switch that the topology lacks. `named` are the fault's other losses on that side of the switch."""
     graph, node, side = evidence.site.graph, int(hop["node"]), int(hop["way"]) & 1
     peers = graph.peer[ports_of(graph, node, side)]
     if not len(peers) or peers.max() >= len(evidence.site.fabric):
@@ -76,7 +76,7 @@ def went_past_unseen(evidence: Evidence, weighing: Weighing) -> np.ndarray:
 
 
 def _do_all_lose_alike(evidence: Evidence, hop: np.void, nodes: np.ndarray, now: float) -> bool:
-    """Those that lead to the same switches as the hop's own. Whole runs leave no other sign."""
+    """Whether all switches that lead where the hop's own does lose alike. Whole runs leave no other sign."""
     places, nodes = evidence.places, np.unique(nodes)
     lost = _lost_unseen(evidence, hop, "probes", now)[nodes]
     probed = RECENT_S * places.summed_rates(places.first[nodes] + WAY + hop["way"], PROBES, now, pinned=False)
@@ -89,8 +89,9 @@ def _do_all_lose_alike(evidence: Evidence, hop: np.void, nodes: np.ndarray, now:
 
 
 def _keeps_to_listed_links(evidence: Evidence, tor: int, now: float) -> bool:
-    """One more leaf would get its share of that ToR's replies, whether it then lost them or not. So there is none if
-    all but half of such a share are seen at the listed ones."""
+    """Whether a ToR's replies all take uplinks that the topology lists. One more leaf would get its share of that ToR's
+    replies, whether it then lost them or not. So there is none if all but half of such a share are seen at the listed
+    ones."""
     places, ports = evidence.places, ports_of(evidence.site.graph, tor, UPPER)
     counted = np.append(places.first[tor] + WAY + UP, places.of_port[ports, 0] + LEAVING)
     every, *listed = RECENT_S * places.summed_rates(counted, RUNS, now, pinned=False)

@@ -44,8 +44,8 @@ class CleanSpell:
         return self.gaps[1] * (self.seconds >= self.gaps[0]) + now - self.probed_at - 1
 
     def note_probes(self, more: float, lapse: tuple[float, float], now: float) -> None:
-        """More have crossed the place. A short gap does not show in them, since they may be few, or be told of late.
-        So the start and end of the baseline's last `lapse` count too."""
+        """Notes that `more` probes have crossed the place. A short gap does not show in them, since they may be few, or
+        be told of late. So the start and end of the baseline's last `lapse` count too."""
         unseen_s, (since, until) = self.unseen_s(now), lapse
         self.probed = (self.probed[0] + more, min(self.probed[1], now)) if self.seconds else (more, now)
         if not unseen_s and self.probed_at and self.gap_at <= since and self.seconds > now - until:
@@ -63,7 +63,7 @@ class CleanSpell:
         self.gaps = self.seconds, self.gaps[1] if self.has_gaps else RECENT_S / 2
 
     def end(self, count_began_at: float, now: float) -> None:
-        """By losses that are not yet proved to be the fault's."""
+        """Ends the spell, for losses that are not yet proved to be the fault's."""
         if self.first_break[-1] < count_began_at:
             self.first_break = self.seconds, self.gaps[1] * self.has_gaps, now
         if self.seconds > ACTIVE_S:
@@ -86,5 +86,5 @@ class CleanSpell:
             self.seconds = max(self.seconds, min(seconds, QUIET_S - 2 * ACTIVE_S))
 
     def start_again(self) -> None:
-        """After a new proof, which nothing takes back."""
+        """Ends the spell for good, after a new proof."""
         self.seconds, self.first_break, self.last_long = 0.0, NO_BREAK, (0.0, -math.inf)

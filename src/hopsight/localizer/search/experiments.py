@@ -98,7 +98,7 @@ class Experiments(dict[int, Experiment]):
         return _with_rate(fields, rate, said)
 
     def fields(self, node: int, findings: Findings, said: Part, page: int) -> dict[str, Any]:
-        """Those of that part by a new proof's table. The probes behind a rate that was taken back give no other."""
+        """That part's fields by a new proof's table. The probes behind a rate that was taken back give no other."""
         run, fields = self.get(node), findings.fields(said)
         if not run or run.subject != (page, said.place) or run.fell_at == -math.inf:
             return fields
@@ -154,14 +154,14 @@ class Experiments(dict[int, Experiment]):
 
 
 def _with_rate(fields: dict[str, Any], rate: Rate | None, said: Part) -> dict[str, Any]:
-    """With that rate and its arms, or else with those that were `said`."""
+    """The fields with that rate and its arms, or else with those that were `said`."""
     rated = rate.arms if rate else [arm for arm in said.arms if arm.compares == "rate"]
     arms = rated + [arm for arm in fields["arms"] if arm.compares != "rate"]
     return fields | {"loss": rate.loss if rate else said.loss, "arms": arms}
 
 
 def _has_fallen(said: Part, repeat: Rate, factor: float) -> bool:
-    """By probes that were all sent after it was said. A fault's last few losses are no lower rate."""
+    """Whether the rate has fallen, by probes sent after it was said. A fault's last few losses don't count."""
     later = said.model_copy(update={"loss": repeat.loss, "arms": repeat.arms})
     if repeat.loss.high == 1 and said.loss and said.loss.high < 1:
         return False  # some of its losses no longer show
@@ -176,5 +176,5 @@ def least_change(later: Loss) -> float:
 
 
 def is_rough(said: Part) -> bool:
-    """Its rate is from a few losses. If they came close together by chance, it is several times too high."""
+    """Whether a part's rate is from only a few losses, which by chance may make it several times too high."""
     return bool(said.loss and said.loss.low < min(ROUGH_SHARE * said.loss.estimate, 1 / 2))

@@ -69,7 +69,7 @@ def list_as_part(trial: Trial, followed: Followed, now: float) -> None:
 
 
 def turn_to_what_goes_on(trial: Trial, now: float) -> bool:
-    """Once the weighed fault has stopped losing, one of those that are kept apart takes its turn, if that has not."""
+    """Once the weighed fault has stopped losing, weighs in its place one that is kept apart and has not stopped."""
     first, apart = trial.faults[0], [followed for followed in trial.faults if followed.is_apart]
     other = min(apart, key=lambda followed: followed.spell.seconds, default=None)
     if not other or first.spell.seconds < other.spell.seconds + ACTIVE_S or first.clean < 2 * CLEAR_ODDS:
@@ -99,7 +99,7 @@ def is_further_link(evidence: Evidence, trial: Trial, fault: np.void, now: float
 
 
 def share_on_louder_part(evidence: Evidence, trial: Trial, proof: Proof, now: float) -> float:
-    """Of a wide proof's losses, the share that may be the weighed fault's, if that is a far louder one of a port or a
+    """The share of a wide proof's losses that may be the weighed fault's, if that is a far louder one of a port or a
     chip, and goes on. Otherwise 1. A loud link gets few probes, so quiet loss all round it soon fits best."""
     if not trial.faults or trial.aside is not None or is_narrow(proof.fault):
         return 1.0

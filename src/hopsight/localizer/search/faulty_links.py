@@ -30,7 +30,7 @@ class FaultyLinks:
         self._evidence.faulty_at_hosts = {trial.node for trial in trials if self._spares_loopbacks(trial)}
 
     def _spares_loopbacks(self, trial: Trial) -> bool:
-        """Whether it is a faulty ToR that has passed so many that its fault would have taken several."""
+        """Whether the suspect is a faulty ToR that has passed so many that its fault would have taken several."""
         node, fault, places = trial.node, trial.main_fault, self._evidence.places
         if fault is None or not self._site.fabric.first_tor <= node < len(self._site.fabric):
             return False
@@ -42,7 +42,7 @@ class FaultyLinks:
         return node in self._evidence.faulty_at_hosts or bool(met * fault["rate"] > RIVAL_ODDS)
 
     def streams(self, avoided: tuple[int, ...], now: float) -> list[Stream]:
-        """For the switches that the baseline goes round, once their own faults have had time to be settled."""
+        """Streams for the switches that the baseline goes round, once their own faults have had time to be settled."""
         self._avoided_since = {node: self._avoided_since.get(node, now) for node in avoided}
         if self._evidence.policers.are_any_known:
             return []  # they would take the room that new faults need

@@ -72,12 +72,12 @@ class Followed:
 
     @property
     def took_routed(self) -> bool:
-        """Whether it has been shown to lose probes for hosts, and not only loopbacks."""
+        """Whether the fault has been shown to lose probes for hosts, and not only loopbacks."""
         return not self.aim.cell & PINNED or bool(self.proof and (self.proof.rows["loss"]["nic"] >= 0).sum() > 1)
 
     @property
     def is_apart(self) -> bool:
-        """Whether its losses are kept out of the trial's weighing, which is of another fault."""
+        """Whether the fault's losses are kept out of the trial's weighing, which is of another fault."""
         return self.is_part or self.widens_alert
 
     @property
@@ -90,19 +90,19 @@ class Followed:
 
     @property
     def is_short_of_odds(self) -> bool:
-        """It has long been quiet, and its alert's deadline is near. After that there is no more hurry."""
+        """Whether the fault has long been quiet, is not yet shown to be over, and nears its alert's deadline."""
         return QUIET_S + ACTIVE_S < self.spell.seconds < LONGEST_QUIET_S + 2 * ACTIVE_S and self.clean < OVER_ODDS
 
     def is_over(self, now: float) -> bool:
-        """Behind a policer the usual odds can take minutes. A loud fault would show at once, so in the end it is
-        enough that the promised loss is ruled out as surely as for `healthy`. So it is for congestion, which takes the
-        most probes to rule out, and is only a warning."""
+        """Whether the fault is shown to have ended. Behind a policer the usual odds can take minutes. A loud fault
+        would show at once, so in the end it is enough that the promised loss is ruled out as surely as for `healthy`.
+        So it is for congestion, which takes the most probes to rule out, and is only a warning."""
         is_plain = self.fault["rate"] > LOUD or self.fault["pattern"] == QUEUE
         odds = OVERDUE_ODDS if is_plain and self.spell.seconds > QUIET_S + 2 * ACTIVE_S else OVER_ODDS
         return self.spell.is_long_enough and self.clean >= odds and now - self.spell.probed_at < 1 and self.is_retested
 
     def weigh(self) -> None:
-        """It becomes the fault that its trial weighs."""
+        """Makes this the fault that its trial weighs."""
         self.is_part = self.widens_alert = self.has_changed = False
         self.counted_rate, self.tally = None, np.zeros(2)
 

@@ -22,7 +22,7 @@ class InTurn:
         self._at_work = None
 
     def rest_failed(self, now: float) -> int | None:
-        """After an exception: the node of the trial that raised it, if one did."""
+        """Rests the trial that has raised an exception, and returns its node; None if no trial raised it."""
         node, self._at_work = self._at_work, None
         if node is not None:
             self._rests_until[node] = now + REST_S

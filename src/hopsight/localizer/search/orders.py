@@ -143,9 +143,9 @@ class Dispatcher:
         return messages.Orders(rows, self._avoided(now), limited, boosts=boosts, few_repeats=few, shadows=shadows)
 
     def _give_shadows(self, now: float) -> np.ndarray:
-        """They cost the analyzers nothing, so they have an allowance of their own. Most of it, and of what is left at
-        the other policers, is for the switches that seem to lose. In a crowded fleet all of it is: each shadow costs
-        a decider work to read."""
+        """Shares out the shadows. They cost the analyzers nothing, so they have an allowance of their own. Most of it,
+        and of what is left at the other policers, is for the switches that seem to lose. In a crowded fleet all of it
+        is: each shadow costs a decider work to read."""
         allowance, for_others = self._trials.budget.shadow_rate, 1 - self._trials.budget.crowding
         rows, left, shares = [], allowance, ((1 - STEADY_SHARE, FOCUS), (for_others, STEADY_SHARE / 2))
         for wanted, (share, of_room) in zip(self._shadows.wanted(now), shares, strict=False):
@@ -161,8 +161,9 @@ class Dispatcher:
         return pick(shadows, shadows["runs"] > 0)
 
     def _needs_its_mirror(self, trial: Trial, now: float) -> bool:
-        """Every probe crosses a top switch, so to keep within its limit holds back every other trial. That is done only
-        for loud loss, which is soon proved once the runs that it spoils are copied whole."""
+        """Whether all trials must keep under this suspect's mirror limit. Every probe crosses a top switch, so to keep
+        within its limit holds back every other trial. That is done only for loud loss, which is soon proved once the
+        runs that it spoils are copied whole."""
         if trial.is_sighted and self._site.graph.level[trial.node] > 0:
             return True
         if trial.lead is None or not trial.is_promising or self._site.graph.level[trial.node] > 0:
@@ -171,8 +172,9 @@ class Dispatcher:
         return bool(is_loud and trial.fault is None and now - trial.promising_since < ACTIVE_S)
 
     def _needs_neighbours_copies(self, trial: Trial, now: float) -> bool:
-        """A probe that is dropped with its copy counts only if the hop before copied it. Where that mirror is policed,
-        other trials' probes crowd out those copies, and the loss reads too low to page."""
+        """Whether this trial needs room at its neighbours' policed mirrors. A probe that is dropped with its copy
+        counts only if the hop before copied it. Where that mirror is policed, other trials' probes crowd out those
+        copies, and the loss reads too low to page."""
         if trial.lead is None or not trial.is_promising or now - trial.promising_since > 2 * ACTIVE_S:
             return False
         peers = self._site.graph.peer[ports_of(self._site.graph, trial.node)]
@@ -198,9 +200,10 @@ class Dispatcher:
         return first_rows
 
     def _give_to_new_pages(self, wanted: dict[int, list[Stream]], link_tests: list[Stream], fade: float) -> None:
-        """One cause can make suspects of a whole pod. Those that have lost marked probes share what two would get, and
-        the others what one would. At a policer they leave room for the tests of their own links, without which their
-        lost loopbacks may have died on a shut link."""
+        """Shares out marked probes among the suspects that have no alert yet. One cause can make suspects of a whole
+        pod. Those that have lost marked probes share what two would get, and the others what one would. At a policer
+        they leave room for the tests of their own links, without which their lost loopbacks may have died on a shut
+        link."""
         trials = self._trials
         groups = {node: (trials.area_of[node], trials[node].is_promising) for node in wanted}
         sizes = Counter(groups.values())
@@ -215,8 +218,8 @@ class Dispatcher:
             trials[node].spent = fade * trials[node].spent + (1 - fade) * sum(given)
 
     def _give_by_need(self, wanted: dict[int, list[Stream]], fade: float) -> None:
-        """Most trials end soon, and one that has not is unlikely to. So those that have had the fewest probes lately
-        are served first, a few at a time, and each few may take most of what is left."""
+        """Shares out probes among the trials. One that has not ended soon is unlikely to. So those that have had the
+        fewest probes lately are served first, a few at a time, and each few may take most of what is left."""
         trials, least_left = self._trials, self._left * (1 - FOCUS) / 2
         # The many suspects that one cause makes of its area share one suspect's claim, as far as room is short.
         beside, crowding = Counter(trials.area_of[node] for node in wanted), trials.budget.crowding
@@ -275,7 +278,8 @@ class Dispatcher:
         return segment(SWITCHES, node, runs, visits=visits, via=port, routed_home=kind == HOMEWARD, **shape)
 
     def boosts(self) -> np.ndarray:
-        """A rack is boosted by its prober, at once. A route waits for this, since it may cross a policer."""
+        """The boosts for the routes of lost loopbacks. A rack is boosted by its prober, at once. A route waits for
+        this, since it may cross a policer."""
         site, level, rows = self._site, self._site.graph.level, []
         known = self._evidence.policers.limits[COPIES]  # a late prober's bursts make some of these read far too low
         are_roomy = np.isinf(known).all() or np.median(known[np.isfinite(known)]) > BOOST_RATE / 2
@@ -293,8 +297,8 @@ class Dispatcher:
         return np.array(rows, SEGMENT)
 
     def _repeats(self, now: float) -> np.ndarray:
-        """Only a flow that is sent again can show a black hole. A prober finds no lost flow while its host is stalled,
-        so it is given some of the runs that the ToR's numbering showed to be lost."""
+        """Orders lost flows to be sent again, since only that can show a black hole. A prober finds no lost flow while
+        its host is stalled, so it is given some of the runs that the ToR's numbering showed to be lost."""
         evidence, rows = self._evidence, []
         losses, self._repeated_to = evidence.log.since(self._repeated_to)["loss"], evidence.log.end
         is_numbered = (losses["flags"] == WHOLE_RUN) & (losses["nic"] >= 0) & (losses["limit"] < 2 * losses["hops"])
@@ -328,16 +332,16 @@ class Dispatcher:
 
 
 def _scaled(streams: list[Stream], share: float) -> list[Stream]:
-    """None of them, if the share is 0."""
+    """The streams at that share of their rates; none if the share is 0."""
     return streams if share == 1 else [stream._replace(rate=share * stream.rate) for stream in streams if share]
 
 
 def _is_near_page(trial: Trial) -> bool:
-    """Any switch beside a loud fault seems to have outages, so those earn no place in front."""
+    """Whether a trial seems about to page. Outages don't count: any switch beside a loud fault seems to have them."""
     is_losing = trial.lead is not None and trial.is_promising and trial.lead["pattern"] != OUTAGE
     return bool(is_losing and trial.may_page and not trial.is_explained)
 
 
 def _claim(trial: Trial) -> float:
-    """To the probes that are short."""
+    """A trial's weight when probes are short."""
     return (1 + trial.is_promising) * (1 if trial.is_likely else 1 / SEARCH_STEP**2)

@@ -48,7 +48,7 @@ def like_the_lost(followed: Followed) -> Aim:
 
 
 def is_out_of_use(evidence: Evidence, fault: np.void, now: float) -> bool:
-    """Whether it is on a link that is shut, or on the port of a host that is off."""
+    """Whether the fault is on a link that is shut, or on the port of a host that is off."""
     node, port = int(fault["node"]), int(fault["port"])
     return port != NONE and (evidence.is_drained(node, port, now) or evidence.has_silent_host(port, now))
 
@@ -80,7 +80,7 @@ def count_retest(evidence: Evidence, followed: Followed, is_corrupting: bool, no
 
 
 def _probes_a_second(evidence: Evidence, followed: Followed, now: float) -> float | None:
-    """Of those that are like the lost ones; None if any probe at the fault's place will do."""
+    """The rate of probes like the lost ones at the fault's place; None if any probe there will do."""
     fault, like, places = followed.fault, like_the_lost(followed), evidence.places
     node, at = int(fault["node"]), np.array([fault["place"]])
     if fault["pattern"] == QUEUE or (like.port == NONE and not like.cell & LARGE):
@@ -100,5 +100,5 @@ def _probes_a_second(evidence: Evidence, followed: Followed, now: float) -> floa
 
 
 def large_missed(evidence: Evidence, node: int) -> float:
-    """By how much more of that switch's large copies are missing than of its small ones."""
+    """How much larger a share of that switch's large copies is missing than of its small ones."""
     return float(evidence.mirrors.shares[node, :, ANY_COPY] @ (-1, 1))

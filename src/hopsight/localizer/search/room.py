@@ -36,8 +36,9 @@ class Room:
         self._loads_for: list[bytes] = []  # the limited switches by which those were worked out
 
     def reset(self, suspects: list[int], tried_elsewhere: Sequence[int] = ()) -> None:
-        """A mirror's limit matters only at one of those, or next to a stream's own switch; elsewhere missing copies
-        cost little. It also matters at other cells' suspects, of whose room this one takes only a part."""
+        """Starts a new share-out of what each policer allows, for these suspects. A mirror's limit matters only at one
+        of those, or next to a stream's own switch; elsewhere missing copies cost little. It also matters at other
+        cells' suspects, of whose room this one takes only a part."""
         graph, self._left = self._graph, self._evidence.policers.limits.copy()
         self._left[LOOPBACKS] -= self._evidence.baselines.looped
         self._left[COPIES] = LIMIT_SHARE * self._evidence.policers.copy_limits / self._copies
@@ -55,8 +56,8 @@ class Room:
     def share(
         self, streams: list[Stream], most: float, later: list[Stream] | None = None, heeded: int = SUSPECTS_MIRRORS
     ) -> np.ndarray:
-        """The rate that each may have, taking at most that share of what is left at any switch. If it is known for
-        which `later` streams the rest is kept, it is kept only where those need it."""
+        """The rate that each stream may have, taking at most that share of what is left at any switch. If it is known
+        for which `later` streams the rest is kept, it is kept only where those need it."""
         wanted = np.array([stream.rate for stream in streams])
         if not streams or not self._is_limited.any():
             return wanted
@@ -80,8 +81,8 @@ class Room:
         return given
 
     def share_first(self, streams: list[Stream]) -> np.ndarray:
-        """For those that may fill their own mirrors. What is then still left there is the margin in those limits.
-        They come before another cell's suspects, as they do before this one's."""
+        """Shares out room to the streams that may fill their own mirrors. What is then still left there is the margin
+        in those limits. They come before another cell's suspects, as they do before this one's."""
         if not streams:
             return np.zeros(0)
         before = self._left.copy()

@@ -39,7 +39,8 @@ class SlowCount:
         return bool(lost < SOUGHT[QUIETER] / 3 * WINDOW_S * self._evidence.baselines.rates[self._tors, UP].sum())
 
     def _choose(self) -> np.ndarray:
-        """The likeliest first. One that is being tried has marked probes instead."""
+        """The extra probes for the ToRs that may have very slight loss, the likeliest first. One that is being tried
+        has marked probes instead."""
         by_way = self._screen.odds_now(self._tors, QUIETER)
         odds = np.stack([np.maximum(by_way[:, DOWN], by_way[:, UP]), by_way[:, BOUNCE]])
         is_free = are_possible(self._evidence) & ~self._evidence.places.is_tried[self._tors]

@@ -15,7 +15,8 @@ class InheritedSpells:
         self._waiting: dict[int, tuple[float, Gaps, float]] = {}  # each with the time of the takeover
 
     def take_over(self, view: Coverage, now: float) -> None:
-        """A spell waits if its alert has not been read yet, or while new losses at its switch are being weighed."""
+        """Carries on the clean spells in the former owner's view. A spell waits if its alert has not been read yet, or
+        while new losses at its switch are being weighed."""
         is_new, self._waiting = now - self._started_at < SILENT_S, {}
         for name in view.clean_s.keys() & self._fabric.number.keys():
             node, seconds, gaps = self._fabric.number[name], view.clean_s[name], view.gaps.get(name, (0.0, 0.0))
@@ -29,7 +30,7 @@ class InheritedSpells:
         self.restart_s = 0.0
 
     def review(self, alerted: list[int], now: float) -> None:
-        """One that has waited goes on if the fault was not seen meanwhile. The wait counts as a gap."""
+        """A spell that has waited goes on if the fault was not seen meanwhile. The wait counts as a gap."""
         for node, (seconds, gaps, since) in list(self._waiting.items()):
             trial = self._trials.get(node)
             if (trial and trial.was_seen) or (node not in alerted and now - since > SILENT_S):
@@ -40,7 +41,7 @@ class InheritedSpells:
 
 
 def inherit(trial: Trial, seconds: float, gaps: Gaps, now: float) -> None:
-    """All the alert's faults have been clean for so long, but for a listed link that has since been seen to lose."""
+    """Gives the alert's faults a clean spell of that length, except a listed link that has since been seen to lose."""
     for followed in trial.faults:
         if seconds > (spell := followed.spell).seconds and not (
             followed.is_apart and followed.recurred_at > now - seconds

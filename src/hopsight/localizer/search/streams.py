@@ -86,7 +86,7 @@ def _lacks_only_controls(trial: Trial) -> bool:
 
 
 def _is_held_up(trial: Trial) -> bool:
-    """Whether it has had several random losses, and a whole layer of its neighbours would explain them too."""
+    """Whether the suspect has had several random losses, and a whole layer of its neighbours would explain them too."""
     lead = trial.lead
     is_random = lead is not None and lead["pattern"] == RANDOM and lead["rate"] < GROSS_LOSS
     return bool(lead is not None and is_random and lead["events"] > 2 * LEAST_EVENTS and trial.rival == NONE)
@@ -98,24 +98,25 @@ class Streams:
         self._traced = traced
 
     def of_trial(self, trial: Trial, now: float) -> list[Stream]:
-        """A fault that is not kept apart is probed for its end only once the weighed one has stopped losing."""
+        """The marked probes that a trial calls for. A fault that is not kept apart is probed for its end only once the
+        weighed one has stopped losing."""
         others = [followed for followed in trial.faults[1:] if followed.is_apart or not trial.is_active(now)]
         return self._of_lead(trial, now) + [stream for it in others for stream in self._following(trial, it, now)]
 
     def of_sighting(self, trial: Trial) -> list[Stream]:
-        """All that it lacks is a few marked losses. So its mirror's copies go to the probes that it loses most of."""
+        """Streams for a suspect that lacks only a few marked losses: the probes that it loses most of."""
         if trial.sighted is None or trial.was_critical or trial.node >= len(self._site.fabric):
             return []
         run = SHORT_RUN if self._trials.sighted[trial.node].unit == RUNS else RUN
         return self.through(trial.node, trial.sighted, FULL_RATE / SEARCH_STEP, run)
 
     def of_experiment(self, trial: Trial, now: float) -> list[Stream]:
-        """Its arms all have runs of one length, so that an outage or a policer would treat them alike."""
+        """Streams for the experiment's arms, in runs of one length so that outages and policers treat them alike."""
         run = SHORT_RUN if trial.fault is not None and trial.fault["pattern"] in (OUTAGE, FLOWS) else RUN
         return [self.aimed(trial.node, aim, rate, run) for aim, rate in trial.arms if now < trial.arms_until]
 
     def of_overdue(self, now: float) -> list[Stream]:
-        """More for each mended fault whose usual share, as at a policer, will not resolve its alert in time."""
+        """More streams for each mended fault whose usual share, as at a policer, will not resolve its alert in time."""
         faults = [(trial, followed) for trial in self._trials.values() for followed in trial.faults]
         overdue = [stream for trial, it in faults if it.is_short_of_odds for stream in self._following(trial, it, now)]
         untested = [(trial, it) for trial, it in faults if it.spell.seconds > QUIET_S / 2 and not it.is_retested]
@@ -189,8 +190,8 @@ class Streams:
         return streams + self._for_repeats(trial, now) + self._over_one_link(trial, 2 * rate)
 
     def _over_one_link(self, trial: Trial, rate: float) -> list[Stream]:
-        """Among few links every loopback meets a port that damages all, so the whole switch fits as well as that port.
-        While heavy damage is put on a whole switch, more probes than those go down one of its links at a time."""
+        """A stream down one link at a time, while heavy damage is put on a whole switch. Among few links every loopback
+        meets a port that damages all, so the whole switch fits as well as that port."""
         graph, lead = self._site.graph, trial.lead
         is_due = lead is not None and trial.is_corrupting and lead["port"] == NONE and lead["rate"] > GROSS_LOSS
         if not is_due or trial.node >= self._site.fabric.first_tor:
@@ -200,14 +201,15 @@ class Streams:
         return [self._routed_over(self._random.choice(ports), rate, trial.aim.cell & ~PINNED | LARGE)]
 
     def _may_be_by_size(self, trial: Trial, aim: Aim) -> bool:
-        """A ToR may get few small probes, so the screen's losses do not show that small ones are lost
-        too. A trial with those alone would clear one that has bit errors, or find too low a rate."""
+        """Whether the suspect's loss may be of large probes only. A ToR may get few small probes, so the screen's
+        losses do not show that small ones are lost too. A trial with those alone would clear one that has bit errors,
+        or find too low a rate."""
         is_low = trial.lead is None or not trial.is_promising or trial.lead["rate"] < SOUGHT[LOUDER] / 2
         return bool(self._is_tor(trial.node) and is_low and not aim.cell & LARGE)
 
     def _may_be_deep_queue(self, trial: Trial) -> bool:
-        """Such a queue takes short runs whole too. It would take many to tell it from an outage, and a few long
-        ones do."""
+        """Whether a seeming outage may be a deep queue, which takes short runs whole too. A few long runs tell
+        which."""
         lead = trial.lead
         is_like = lead is not None and lead["pattern"] == OUTAGE and lead["mode"] != EATEN
         return bool(is_like and trial.is_promising and trial.fault is None)
@@ -226,7 +228,7 @@ class Streams:
         return [Stream(BOUNCED, trial.node, rate, cell, RUN, self._random.choice(ports))]
 
     def _for_hidden_links(self, lead: np.void, aim: Aim, rate: float, run: int, now: float) -> list[Stream]:
-        """Over one of those, and over another link of its far end: see `neighbours.odds_of_hidden_links`."""
+        """Streams over a hidden link, and over another link of its far end: see `neighbours.odds_of_hidden_links`."""
         if not (ports := hidden_links(self._evidence, lead, now)):
             return []
         graph, port = self._site.graph, self._random.choice(ports)
@@ -243,9 +245,10 @@ class Streams:
         return bool(self._evidence.policers.copy_limits[node] < 2 * FULL_RATE)
 
     def _may_be_at_top(self, trial: Trial) -> bool:
-        """Loss on one way through a switch may be at its ports towards the probers. Loopbacks that turn there show
-        that with a third of the copies, and are sent until they would have. Without egress copies, nothing else can
-        show that a ToR loses what is bound for its hosts."""
+        """Whether the suspect should get loopbacks that turn at its upper ports. Loss on one way through a switch may
+        be at its ports towards the probers. Loopbacks that turn there show that with a third of the copies, and are
+        sent until they would have. Without egress copies, nothing else can show that a ToR loses what is bound for its
+        hosts."""
         node, lead, way = trial.node, trial.lead if trial.is_promising else None, trial.aim.way
         is_unseen = self._is_tor(node) and way == DOWN and self._site.fabric.egress[node] == EGRESS_NONE
         is_wanted = self._is_policed(node) and (lead is not None or (is_unseen and trial.is_strong))
@@ -279,7 +282,7 @@ class Streams:
         return min(2 * FULL_RATE, enough) / (SEARCH_STEP if is_stuck or trial.wait is Wait.far_end else 1)
 
     def _following(self, trial: Trial, followed: Followed, now: float) -> list[Stream]:
-        """Enough to resolve its alert in time, and to see its fault about once a second."""
+        """Streams enough to resolve the alert in time, and to see the fault about once a second."""
         fault, is_losing = followed.fault, followed.is_going_on if followed.is_apart else trial.is_active(now)
         rate = OVER_ODDS / (self._trials.following.sought_of(fault) - 2 * BACKGROUND) / QUIET_S
         rate *= 1 / 2 if followed.clean > OVER_ODDS else 1 if is_losing else 2
@@ -313,7 +316,8 @@ class Streams:
         return [self._hashed_over(self._random.choice(bundles.tolist()), aim, rate, run)]
 
     def _hashed_over(self, port: int, aim: Aim, rate: float, run: int) -> Stream:
-        """Probes to hosts cross that link in both directions, but their replies are small."""
+        """A stream that spreads over a bundle's members. Probes to hosts cross that link in both directions, but their
+        replies are small."""
         graph, cell = self._site.graph, aim.cell & ~PINNED
         lower = int(graph.owner[port] if side_of(graph, port) == UPPER else graph.peer[port])
         needs_loopbacks = (aim.way != DOWN and cell & LARGE) or self._evidence.links.is_hostless[lower]
@@ -322,7 +326,7 @@ class Streams:
         return self._routed_over(port, rate, cell)._replace(run=run)
 
     def _routed_over(self, port: int, rate: float, cell: int) -> Stream:
-        """To a rack below the link, and so many that its share of them is about that rate."""
+        """A routed stream to a rack below the link, so large that the link's share of it is about that rate."""
         graph = self._site.graph
         node = int(graph.owner[port] if side_of(graph, port) == UPPER else graph.peer[port])
         rate *= width(graph, node, UPPER)
@@ -332,7 +336,8 @@ class Streams:
         return Stream(ROUTED, node, min(rate, FULL_RATE), cell)
 
     def _for_repeats(self, trial: Trial, now: float) -> list[Stream]:
-        """Only unmarked probes are sent again when lost, and a quiet fault takes too few of the baseline's."""
+        """Unmarked probes for a fault that may be a black hole. Only those are sent again when lost, and a quiet fault
+        takes too few of the baseline's."""
         fault, aim = trial.fault, trial.fault_aim or trial.aim
         if fault is None or fault["pattern"] == QUEUE or not self._evidence.flows.needs_repeats(trial.node, now):
             return []
@@ -379,8 +384,8 @@ class Streams:
         return Stream(BOUNCED if is_above else CROSSING, node, rate, aim.cell, run, port)
 
     def _traced_flows(self, node: int, aim: Aim, but: int = NONE) -> Flows:
-        """Only where few of a rack's probes would cross the place, and for loss that is placed by copies. Whole
-        runs that leave none there are placed by how evenly routing spreads them."""
+        """Flows known to cross the place, if few of a rack's probes would and the loss is placed by copies. Whole runs
+        that leave none there are placed by how evenly routing spreads them."""
         graph, trial = self._site.graph, self._trials.get(node)
         if self._is_tor(node) or (aim.port != NONE and self._is_tor(graph.peer[aim.port])):
             return ()  # they would all cross one ToR, whose mirror copies each twice
@@ -395,7 +400,7 @@ class Streams:
         return self._traced.through(node, aim, but) if self._traced and is_placed and ways > SEARCH_STEP else ()
 
     def through(self, node: int, aim: Aim, rate: float, run: int) -> list[Stream]:
-        """If one port is suspected, then half go by the others. Pinned ones that cross a bundle get company."""
+        """Streams through a switch. If one port is suspected, half go by the others. Others spread over its bundles."""
         aims = [aim] if aim.port == NONE else [aim, Aim(aim.way, aim.cell)]
         streams = list[Stream]()
         for each in aims if rate else ():
@@ -476,8 +481,8 @@ class Streams:
         return streams
 
     def _beside_waiting_neighbour(self, trial: Trial) -> list[int]:
-        """Some ToRs below it, if it waits on all of those alike, and one of them on it or its level. Both may
-        be faulty. That one then loses by every way, and its many probes outweigh the usual controls of the rest."""
+        """Some ToRs below a suspect, if it waits on all of those alike, and one of them on it or its level. Both may be
+        faulty. That one then loses by every way, and its many probes outweigh the usual controls of the rest."""
         graph = self._site.graph
         if trial.rival != NONE or not _lacks_only_controls(trial):
             return []
@@ -488,7 +493,7 @@ class Streams:
         return self._random.sample(others, min(len(others), CONTROL_TORS))
 
     def _loopbacks_have_stopped(self, node: int, side: int, now: float) -> bool:
-        """At all of its neighbours on that side. It takes seconds more to learn that they will not come back."""
+        """Whether no neighbour on that side passes loopbacks now. Learning that they never will takes seconds."""
         graph = self._site.graph
         peers = [peer for peer in graph.peer[ports_of(graph, node, side)].tolist() if peer < self._site.nodes]
         passed_at = self._evidence.links.table["passed_at"]
@@ -522,14 +527,15 @@ class Streams:
         return [self.aimed(twin, Aim(aim.way, aim.cell & ~PINNED), each, run) for twin in twins]
 
     def _may_die_as_they_turn(self, trial: Trial, peer: int) -> bool:
-        """Heavy loss of the loopbacks that turn at a link's lower end. Only others that turn there can clear it."""
+        """Whether the trial's heavy loss is of loopbacks that turn at a link's lower end. Only others that turn there
+        can clear it."""
         is_loud = trial.lead is not None and trial.lead["rate"] > LOUD and trial.lead["events"] > ENOUGH
         is_below = self._site.graph.level[peer] > self._site.graph.level[trial.node]
         return bool(is_loud and is_below and trial.aim.way == ACROSS and trial.rival == peer)
 
     def _hashed_control(self, lead: np.void | None, port: int, cell: int, rate: float, run: int) -> list[Stream]:
-        """Over that other link of a bundle's far end. A member's fault may spare pinned loopbacks, and then it shows
-        nothing that they are spared elsewhere too."""
+        """A hashed stream over another link of a bundle's far end. A member's fault may spare pinned loopbacks, and
+        then it shows nothing that they are spared elsewhere too."""
         if lead is None or port == NONE or not lead["sort"] & UNPINNED:
             return []
         return [self._hashed_over(port, Aim(way_over_link(self._site.graph, lead), cell), 2 * rate, run)]
@@ -542,8 +548,8 @@ class Streams:
         return bool(only_looped_uplink(self._evidence.known, int(graph.peer[port])) == graph.far_port[port])
 
     def _round(self, node: int, lower: int, cell: int, rate: float, run: int) -> list[Stream]:
-        """A zigzag passes the suspect too, and takes the few copies that it may make. These go to another switch below
-        one of its upper neighbours, or to its `lower` one by another way."""
+        """Control streams that go round the suspect. A zigzag passes the suspect too, and takes the few copies that it
+        may make. These go to another switch below one of its upper neighbours, or to its `lower` one by another way."""
         graph, switches = self._site.graph, len(self._site.fabric)
         if lower >= switches or graph.level[lower] == 0:
             return []
@@ -561,7 +567,8 @@ class Streams:
         return node
 
     def _reached_tor_below(self, node: int) -> int:
-        """If it finds one. Probes for a rack that is cut off neither show quiet loss above it, nor rule it out."""
+        """A ToR below the node that probes still reach, if one is found. Probes for a rack that is cut off neither show
+        quiet loss above it, nor rule it out."""
         reached_at = self._evidence.links.reached_at
         for _ in range(TOR_DRAWS):
             if reached_at[tor := self._tor_below(node)] >= reached_at.max() - SILENT_S:
@@ -584,7 +591,7 @@ class Streams:
         return [Stream(HOMEWARD, node, rate, aim.cell & ~PINNED, 1)] + [stream] * (not self._is_tor(node))
 
     def _detours(self, port: int, cell: int) -> list[Stream]:
-        """Over that link, and as a control over another of its switch. Both start from the other's far end."""
+        """Loopbacks over that link, and as a control over another of its switch, both from the other's far end."""
         graph, states = self._site.graph, self._evidence.links.table["state"]
         ports = np.array(ports_of(graph, graph.owner[port], LOWER))
         is_usable = (graph.peer[ports] != graph.peer[port]) & self._evidence.can_loop[graph.peer[ports]]
@@ -595,7 +602,7 @@ class Streams:
         return [Stream(DETOUR, int(graph.peer[other]), TEST_RATE, cell, SHORT_RUN, via) for via in (port, other)]
 
     def of_side_links(self, now: float) -> list[Stream]:
-        """Over each that has just lost unmarked loopbacks which nothing explains. No other probe would take it."""
+        """Streams over each side link that has just lost unmarked loopbacks which nothing explains."""
         evidence, side, states = self._evidence, self._evidence.side_links, self._evidence.links.table["state"]
         is_sought = (evidence.can_loop & (evidence.known.faults["rate"] == 0))[side.ends].all(axis=0)
         is_sought &= np.maximum(states[side.ports], states[self._site.graph.far_port[side.ports]]) < State.blocked
@@ -608,7 +615,8 @@ class Streams:
         return streams
 
     def of_links(self) -> list[Stream]:
-        """Each test goes down a link and back up it. Routed probes tell whether one that is blocked is dead."""
+        """The probes that test the troubled links. Each test goes down a link and back up it. Routed probes tell
+        whether one that is blocked is dead."""
         graph, links, streams = self._site.graph, self._evidence.links, list[Stream]()
         lower_ends = np.where(
             graph.level[graph.peer[links.troubled]] > graph.level[graph.owner[links.troubled]],

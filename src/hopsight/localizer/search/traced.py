@@ -32,7 +32,7 @@ class TracedFlows:
         self._chosen, self._chosen_at = dict[tuple[int, ...], Flows](), -np.inf
 
     def add(self, losses: np.ndarray, in_fleet: np.ndarray, now: float) -> None:
-        """`in_fleet` are the same losses by the fleet's numbers. A flow whose repeat was lost too is left out."""
+        """Learns paths from losses whose repeats got through. `in_fleet` are the same by the fleet's numbers."""
         if now > self._chosen_at + RECENT_S:
             self._chosen, self._chosen_at = {}, now
         which = np.flatnonzero((losses["flags"] == UNMARKED) & ((nics := in_fleet["nic"]) >= 0))
@@ -52,8 +52,8 @@ class TracedFlows:
         return self._chosen[asked]
 
     def _choose(self, node: int, way: int, port: int, family: int, but: int) -> Flows:
-        """Spread over its links, since most of those that were lost may have taken one. The very latest are always
-        among them, so that such a link is tried too."""
+        """Picks flows spread over the switch's links, since most of those that were lost may have taken one. The very
+        latest are always among them, so that such a link is tried too."""
         graph, level = self._site.graph, self._site.graph.level[node] + 1
         legs, slots = np.divmod(np.flatnonzero(self._legs[level] == node), FLOWS_KEPT)
         neighbours = self._legs[level - 1 : level + 2 : 2, legs, slots]  # above, and below

@@ -28,7 +28,7 @@ def rest_s(trial: Trial, news: float, is_short_of_cpu: bool) -> float:
 
 
 def is_due_weighing(trial: Trial, news: float, crowding: float, now: float) -> bool:
-    """It has new losses; or it is in a hurry, and the probes that have got through since may settle it."""
+    """Whether a trial has new losses, or is in a hurry and the probes that have got through since may settle it."""
     waited_s = now - trial.weighed_at
     if news > MORE_NEWS * trial.weighed or (news > trial.weighed and waited_s > 1):
         return True
@@ -38,21 +38,21 @@ def is_due_weighing(trial: Trial, news: float, crowding: float, now: float) -> b
 
 
 def _has_paged(trial: Trial) -> bool:
-    """Its fault is only followed, and is loud enough that more weighing could not raise its alert's severity."""
+    """Whether a trial's fault is only followed, and so loud that more weighing could not raise its alert's severity."""
     return trial.stage is Stage.followed and trial.fault is not None and trial.fault["rate"] > SOUGHT[LOUDER]
 
 
 def is_lapsing(trial: Trial, news: float, now: float) -> bool:
-    """Its loud fault seems to go on, and will explain nothing more unless it is weighed. Its neighbours would then all
-    be suspects, and take all the work."""
+    """Whether a loud fault seems to go on, and will explain nothing more unless it is weighed. Its neighbours would
+    then all be suspects, and take all the work."""
     is_loud = trial.fault is not None and trial.fault["rate"] > LOUD and news > trial.weighed + ENOUGH
     return bool(is_loud and now - trial.weighed_at > SILENT_S / 2 and trial.weighed_at - trial.lost_at < SILENT_S)
 
 
 def claim_of(trial: Trial, news: float, is_blamed: bool, now: float) -> float:
-    """To be weighed next: its wait, for what it costs. A loud fault makes suspects of all its neighbours. Its own
-    weighing is the dearest and must not be put last for that; it stands out by how its losses have grown, and by
-    being the rival that the others wait for. Its own last weighing may be from before it had lost much."""
+    """A trial's claim to be weighed next: its wait over its cost. A loud fault makes suspects of all its neighbours.
+    Its own weighing is the dearest and must not be put last for that; it stands out by how its losses have grown, and
+    by being the rival that the others wait for. Its own last weighing may be from before it had lost much."""
     is_likely = trial.is_promising or (is_blamed and trial.fault is None)
     signs = int(trial.stage is Stage.suspect) + int(is_likely) - int(trial.is_congested)
     growth = min(max(news / (trial.weighed + ENOUGH), 1), SEARCH_STEP**2)

@@ -21,7 +21,7 @@ COUNTED_SHARE = 0.25  # derived: of a verification's time; samples 5 s apart lea
 
 
 def _ports_of_nic(wiring: Wiring, nic: int) -> list[Port]:
-    """Its port, its port channel, or each of its ports."""
+    """A NIC's switch port, its port channel, or each of its ports."""
     tor = wiring.fabric.names[wiring.fabric.nic_switch[nic]]
     return [(tor, name) for name in interface_of_nic(wiring.fabric, nic).split(" or ")]
 
@@ -44,8 +44,8 @@ def _ends(wiring: Wiring, one: str, other: str) -> list[list[Port]]:
 
 
 def members_near(source: Source, wiring: Wiring, drained: Iterable[Place]) -> Members:
-    """A bundle's cable counts if both ends have as many up. Only its ToR tells of a bond's leg, so that must also be
-    receiving frames."""
+    """The cables that are up in the bundles and bonds near a drain. A bundle's cable counts if both ends have as many
+    up. Only its ToR tells of a bond's leg, so that must also be receiving frames."""
     fabric, places = wiring.fabric, [*drained]
     links = map(wiring.place_of_link, bundles_near(wiring, places))
     bundles = {link: _ends(wiring, link.switch, str(link.peer)) for link in links}
@@ -140,8 +140,9 @@ class CableWatch:
 def judged_with(
     watch: CableWatch, asked: Verification, doubts: Doubts, picture: Picture
 ) -> tuple[Verification, Doubts]:
-    """With the switches' word in place of the doubt about its cables. They count no loss inside themselves, and may be
-    wrong. So the probes that spread over all members must show that the part's switches are healthy."""
+    """The verification and its doubts, with the switches' word in place of the doubt about its cables. They count no
+    loss inside themselves, and may be wrong. So the probes that spread over all members must show that the part's
+    switches are healthy."""
     if not (own := [doubt for doubt in asked.doubts if doubt.startswith(WHICH_CABLE)]):
         return asked, doubts
     (is_sound, said), number = watch.verdict(), picture.fabric.number

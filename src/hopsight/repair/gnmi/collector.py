@@ -93,7 +93,7 @@ class Stream:
             call.cancel()
 
     def end_if_silent(self, now: float) -> None:
-        """A switch that loses its power closes no connection."""
+        """Ends a subscription that has fallen silent. A switch that loses its power closes no connection."""
         if now - self._read_at > 2 * stale_s(self._collector.settings.sample_s):
             self._call.cancel()
 
@@ -112,7 +112,8 @@ class Stream:
 
 
 async def _ask(call: Any, request: Any) -> None:
-    """The call is left open, since some servers end a subscription once its client has no more to say."""
+    """Sends the request. The call is left open, since some servers end a subscription once its client has no more to
+    say."""
     try:
         await call.write(request)
     except asyncio.InvalidStateError:  # it has ended already, and the next read says why
@@ -143,7 +144,7 @@ class Collector:
         self._start("watch", "", self._watch())
 
     def follow(self, addresses: dict[str, str]) -> None:
-        """Given each switch's own address."""
+        """Follows those switches, each at its own address, and no others."""
         self._target_of = {name: self.settings.target_of(name, address) for name, address in addresses.items()}
         self.wanted = {target for target in self._target_of.values() if target}
         for stream in self._streams.values():
@@ -181,7 +182,8 @@ class Collector:
         return Health(len(self._target_of) - len(missing), len(self._target_of), trouble)
 
     def _best(self, name: str) -> tuple[Stream, Switch] | None:
-        """Several gnmics may have one switch. The first that follows it is believed."""
+        """The stream that is believed for a switch, and its state there. Several gnmics may have one switch. The first
+        that follows it is believed."""
         target, now = self._target_of.get(name) or "", time.monotonic()
         streams = self._streams.values() if self.settings.gnmic else filter(None, [self._streams.get(target)])
         found = [(stream, stream.switches[target]) for stream in streams if target in stream.switches]

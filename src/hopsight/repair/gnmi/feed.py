@@ -73,7 +73,7 @@ class Feed:
         self._started_at, self._asked_at, self._is_closed = -math.inf, math.inf, False
 
     def follow(self, addresses: dict[str, str]) -> None:
-        """Those switches, each with its own address, from the next call on."""
+        """Follows those switches, each at its own address, from the next call on."""
         self._addresses = addresses
 
     def read(self, ports: Collection[Port], counted: bool = False, patience_s: float = 0.0) -> Views:

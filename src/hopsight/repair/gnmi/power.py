@@ -72,8 +72,8 @@ class Surroundings(NamedTuple):
         return [port for ends in (self.far, self.near) for ports in ends.values() for port in ports]
 
     def state(self, views: Views, heard_at: float, fired_at: float, settings: Gnmi, now: float) -> State | None:
-        """Of a switch that stopped shortly before `fired_at`. Its silence counts only if that began then, and if
-        its links cannot be the reason."""
+        """The state of a switch that stopped shortly before `fired_at`. Its silence counts only if that began then, and
+        if its links cannot be the reason."""
         far, near = ({it: [*map(views.of, ports)] for it, ports in ends.items()} for ends in (self.far, self.near))
         is_silent = settings.out_of_band and heard_at < now - settings.sample_s - LATE_SAMPLE_S
         steady = [
@@ -109,7 +109,7 @@ class Verdict(NamedTuple):
         return [WORDS[state].format(name) for name, state in self.states.items() if state]
 
     def narrowed(self, claim: AlertEvent) -> AlertEvent:
-        """With only the causes that are left, for a page's words."""
+        """The claim with only the causes that are left, for a page's words."""
         states = set(self.states.values())
         if not (claim.either and states) or None in states:
             return claim
@@ -157,7 +157,7 @@ class PowerHolds:
         self._cases: dict[tuple[str, int, float], _Case] = {}
 
     def ports(self, alerts: list[Alert], wiring: Wiring) -> list[Port]:
-        """Those that `review` needs."""
+        """The ports that `review` needs."""
         return [port for alert in alerts for each in _surroundings(alert, wiring) for port in each.ports]
 
     def review(self, alerts: list[Alert], wiring: Wiring, views: Views, now: float, wall_now: float) -> None:
@@ -207,8 +207,9 @@ class PowerHolds:
         return now < case.wait_until and states not in ({"cut"}, {"hung" if self._settings.out_of_band else "on"})
 
     def _case(self, alert: Alert, now: float, wall_now: float) -> _Case:
-        """A group's page comes late enough for the feed to have spoken. An alert from before this node started has
-        been paged or held by another, so it can wait until the collector follows the switches."""
+        """What is kept about an alert whose page may be held. A group's page comes late enough for the feed to have
+        spoken. An alert from before this node started has been paged or held by another, so it can wait until the
+        collector follows the switches."""
         if not (case := self._cases.get(_name(alert))):
             fired_at = now - max(0.0, wall_now - alert.raised.at)
             is_old = fired_at < self._started_at

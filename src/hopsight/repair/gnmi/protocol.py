@@ -27,7 +27,7 @@ class Leaf(NamedTuple):
 
 
 def path_of(text: str, interface: str = "*") -> Any:
-    """With that interface for its first key."""
+    """A gNMI path, with that interface for its first key."""
     steps = steps_of(text)
     for keys in [keys for _, keys in steps if keys][:1]:
         keys.update({name: interface for name, value in keys.items() if value == "*"})
@@ -44,8 +44,8 @@ class Protocol:
         self._key_counts = {what: sum(len(keys) for _, keys in own) for what, own in steps.items()}
 
     def changes(self) -> Any:
-        """Only what changes from now on. gnmic loses what changes while it sends the present state first, and that
-        takes minutes for a large fleet. It passes on each sample as a change, and would repeat old ones if sampled."""
+        """A subscription to only what changes from now on. It passes on each sample as a change, and would repeat old
+        ones if sampled."""
         life = pb.Subscription(path=path_of(self._settings.sign_of_life), mode=pb.ON_CHANGE)
         if not self._settings.gnmic:
             life.mode, life.sample_interval = pb.SAMPLE, round(1e9 * self._settings.sample_s)
@@ -62,7 +62,7 @@ class Protocol:
         return self._request(target, [pb.Subscription(path=path) for path in paths], mode=pb.SubscriptionList.ONCE)
 
     def _request(self, target: str, subscriptions: list[Any], **how: Any) -> Any:
-        """A switch itself is given no target, which some take for the name of a database."""
+        """A subscription's request. A switch itself is given no target, which some take for the name of a database."""
         prefix = pb.Path(origin=self._settings.origin, target=target if self._settings.gnmic else "")
         encoding = pb.Encoding.Value(self._settings.encoding.upper())
         return pb.SubscribeRequest(
@@ -70,7 +70,8 @@ class Protocol:
         )
 
     def leaves(self, notification: Any) -> Iterator[Leaf]:
-        """Those that were asked for. One whose value cannot be read has None, so that it voids the value before."""
+        """The leaves that were asked for. One whose value cannot be read has None, so that it voids the value
+        before."""
         prefix = notification.prefix.elem
         for update in notification.update:
             for names, keys, value in _flattened(*_split([*prefix, *update.path.elem]), _value_of(update.val)):
@@ -87,7 +88,7 @@ class Protocol:
 
 
 def _bare(name: str) -> str:
-    """Without the YANG module that JSON_IETF puts before it."""
+    """A name without the YANG module that JSON_IETF puts before it."""
     return name.rpartition(":")[2]
 
 
@@ -107,7 +108,8 @@ def _value_of(typed: Any) -> object:
 
 
 def _flattened(names: Names, keys: Names, value: object) -> Iterator[tuple[Names, Names, object]]:
-    """A switch may send a whole container as JSON, and some wrap even a leaf in its own name."""
+    """The leaves in a value, each with its path and keys. A switch may send a whole container as JSON, and some wrap
+    even a leaf in its own name."""
     if len(names) > MOST_DEPTH:
         return
     if isinstance(value, list):

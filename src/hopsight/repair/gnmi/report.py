@@ -15,7 +15,7 @@ NOTHING_FRESH = "nothing fresh has come over gNMI for those ports: see `hopsight
 
 
 def ports_of(claim: AlertEvent, wiring: Wiring) -> tuple[list[Port], list[Port]]:
-    """Those on the links that it names; and all of its switches' own, if it names more than links."""
+    """The ports on the links that an alert names; and all of its switches' own, if it names more than links."""
     ends = (port for ports in ends_of(claim, wiring) for port in ports)
     named = [(switch, name) for switch, names in ends for name in names.split(" or ")]
     number, is_wider = wiring.fabric.number, not all(part.peer for part in claim.all_parts)
@@ -53,7 +53,7 @@ def _not_up(ports: list[Port], views: Views) -> Iterator[str]:
 
 
 def _members(claim: AlertEvent, wiring: Wiring, views: Views) -> Iterator[str]:
-    """Each end of a bundle counts the errors of one direction."""
+    """Sentences that name a bundle's members with errors. Each end of a bundle counts the errors of one direction."""
     for ports in ends_of(claim, wiring):
         for switch in dict.fromkeys(switch for switch, _ in ports):
             names = [name for own, names in ports if own == switch for name in names.split(" or ")]
@@ -75,7 +75,7 @@ def _rack(tor: str, wiring: Wiring, views: Views) -> list[str]:
 
 
 def ports_round(place: Place, wiring: Wiring) -> list[Port]:
-    """Both ends of a link; or the far ends of all of a switch's links."""
+    """The ports at both ends of a link, or at the far ends of all of a switch's links."""
     number = wiring.fabric.number
     if place.switch not in number:
         return []
@@ -85,7 +85,7 @@ def ports_round(place: Place, wiring: Wiring) -> list[Port]:
 
 
 def why_out(place: Place, wiring: Wiring, views: Views) -> str | None:
-    """For a link or a switch that routing goes round."""
+    """What the switches say of a link or a switch that routing goes round."""
     links = {port: views.of(port).link for port in ports_round(place, wiring)}
     shut = [" ".join(port) for port, link in links.items() if link == "shut"]
     if not links or None in links.values():

@@ -35,7 +35,7 @@ class Switch:
         self.restart()
 
     def restart(self) -> None:
-        """Changes may have been missed, so everything must be read again."""
+        """Forgets the switch's state. Changes may have been missed, so everything must be read again."""
         self._leaves: dict[tuple[str, Names], tuple[object, float]] = {}  # each one's value, and when that came
         self._samples: dict[str, dict[str, list[Sample]]] = {}  # by interface and counter
         self._as_of, self._followed_since, self.is_whole = -math.inf, math.inf, False
@@ -86,12 +86,13 @@ class Switch:
         self._samples = {}
 
     def is_followed(self, now: float) -> bool:
-        """After a gap gnmic passes on a switch's values one by one, so it counts only from its second sign of life."""
+        """Whether its state is fresh. After a gap gnmic passes values on one by one, so two signs of life are
+        needed."""
         is_settled = self._as_of > self._followed_since + self._sample_s / 2
         return is_settled and now - self._as_of <= stale_s(self._sample_s)
 
     def views(self, interfaces: Iterable[str], now: float) -> dict[str, PortView]:
-        """Of those and their members."""
+        """The views of those interfaces and their members."""
         if not (self.is_whole and self.is_followed(now)):
             return {}
         bundles, lacp = dict[str, list[str]](), dict[str, tuple[bool, float]]()

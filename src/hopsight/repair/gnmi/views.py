@@ -24,7 +24,7 @@ class PortView(NamedTuple):
         return self.link == "up" and self.is_distributing is not False
 
     def rate(self, counter: str) -> float | None:
-        """A second, lately."""
+        """The counter's recent rate a second."""
         if len(samples := self.samples.get(counter, [])) < 2:
             return None
         (last_at, last), earlier = samples[-1], samples[-2::-1]
@@ -46,4 +46,5 @@ class Views(NamedTuple):
 
 class Source(Protocol):
     def read(self, ports: Collection[Port], counted: bool = False, patience_s: float = 0.0) -> Views:
-        """If `counted`, their counters are read from now on for a while. It waits so long for what `is_loading`."""
+        """The ports' views. If `counted`, their counters are read from now on for a while. It waits so long for what
+        `is_loading`."""

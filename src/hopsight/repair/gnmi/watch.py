@@ -22,7 +22,7 @@ PATIENCE_S = 0.5
 
 
 class SwitchWatch:
-    """Thread-safe. Nothing on a page's way waits for the collector."""
+    """The switches' state at one api node. Thread-safe. Nothing on a page's way waits for the collector."""
 
     def __init__(self, settings: Gnmi, fabric: Fabric) -> None:
         """Raises BadInput."""
@@ -49,7 +49,8 @@ class SwitchWatch:
             self.power.review(own, wiring, views, time.monotonic(), time.time())
 
     def read_ahead(self, alerts: AlertState, wiring: Wiring) -> None:
-        """A rate takes two samples, so the counters are read before anybody asks."""
+        """Reads the counters of the worst alerts' ports. A rate takes two samples, so the counters are read before
+        anybody asks."""
         if wiring.fabric is not self._fabric:
             self._follow(wiring.fabric)
         self.health, worst = self.feed.health(), alerts.worst_first()[:MOST_WORDED]
@@ -59,11 +60,11 @@ class SwitchWatch:
         self._readings = now, {_name(alert): each.readings for alert, each in zip(worst, reports, strict=True)}
 
     def holds(self, alert: Alert, picture: Picture) -> bool:
-        """Whether its switches are off, or may be about to be shown so."""
+        """Whether the alert's switches are off, or may be about to be shown so."""
         return self.power.holds(alert, is_forwarding(alert.claim, picture), time.monotonic(), time.time())
 
     def for_page(self, alert: Alert) -> tuple[AlertEvent, list[str]]:
-        """Its claim with the causes that are left, and what the counters last said."""
+        """An alert's claim with the causes that are left, and what the counters last said."""
         now, (read_at, readings) = time.monotonic(), self._readings
         is_fresh = now - read_at < 3 * WORDS_S and alert.state != "resolved"
         return self.power.verdict(alert, now).narrowed(alert.claim), readings.get(_name(alert), []) * is_fresh

@@ -103,7 +103,7 @@ def blindness_and_lost_writes_page_and_nothing_else_does(record: Record) -> Find
 
 
 def blindness_pages_once_no_node_has_seen_for_12_s(record: Record) -> Findings:
-    """By the nodes' own answers. A second is allowed for the page to arrive."""
+    """Goes by the nodes' own answers. A second is allowed for the page to arrive."""
     pages, readings = _pages(record, "HopsightBlind"), record.answers["coverage"]
     seeing = [row for row in readings if not row["body"]["blind"]]
     for at in pages:
@@ -135,7 +135,7 @@ def _is_blind(reading: dict) -> bool:
 
 
 def _open_alerts(record: Record, at: float, only: str = "") -> set[tuple[str, str]]:
-    """By the events that no loss of writes had taken by then."""
+    """The alerts that were open then, by the events that no loss of writes had taken yet."""
     kept, last = {key_of(event) for event in record.alerts("again")}, {}
     for event in record.log:
         is_gone = key_of(event) not in kept and any(event["at"] < end < at for _, end in record.losses)

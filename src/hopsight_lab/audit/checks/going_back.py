@@ -61,7 +61,7 @@ def a_reader_is_told_and_skips_nothing(record: Record) -> Findings:
 
 
 def a_webhook_ends_up_with_the_open_alerts(record: Record) -> Findings:
-    """It is a receiver that does as the runbook says, looked at once each loss has had time to be told."""
+    """Follows the webhook as the runbook says a receiver should, and looks once each loss has had time to be told."""
     for _, end in record.losses:
         at, last, open_now = end + 2.5 * LIMIT_S, dict[str, tuple](), set[str]()
         for row in record.answers["webhook/steady"]:

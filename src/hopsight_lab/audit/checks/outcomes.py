@@ -36,7 +36,7 @@ def every_reader_agrees_with_the_unsampled_feed(record: Record) -> Findings:
 
 
 def the_second_reading_reached_the_end(record: Record) -> Findings:
-    """If not, what other checks call lost may only be unread."""
+    """If the second reading fell short, what other checks call lost may only be unread."""
     if not any(row["seen_at"] > record.run["ended_at"] for row in record.answers["read_again"]):
         yield "it had not caught up when the run ended"
     return f"{len(record.outcomes('again')['probe_id']):,} outcomes"

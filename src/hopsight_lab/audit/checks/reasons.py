@@ -75,7 +75,7 @@ def health_is_earned_after_a_gap(record: Record) -> Findings:
 
 
 def a_rack_in_trouble_gets_a_notice_and_is_not_healthy(record: Record) -> Findings:
-    """Only racks in which every host is dead, or at least half a second late."""
+    """Checks only racks in which every host is dead, or at least half a second late."""
     troubles = [
         event
         for event in record.events_of("host_stall", "host_down")

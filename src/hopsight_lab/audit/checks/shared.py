@@ -132,7 +132,7 @@ def outcomes_survive(record: Record) -> Findings:
 
 
 def outcomes_come_in_time(record: Record) -> Findings:
-    """To the first of the readers that each stay with one node."""
+    """Times each outcome to the first of the readers that each stay with one node."""
     both = _read_by(record, PINNED)
     by_time = np.argsort(both["seen_at"])
     told = _with_outcomes(record, both, by_time[np.unique(both["probe_id"][by_time], return_index=True)[1]])
@@ -145,7 +145,7 @@ def outcomes_come_in_time(record: Record) -> Findings:
 
 
 def outcomes_are_true(record: Record) -> Findings:
-    """By the unsampled feed, so that every harmed probe counts."""
+    """Goes by the unsampled feed, so that every harmed probe counts."""
     ids = record.wire["probe_id"]
     feed = {"probe_id": ids, "outcome": outcomes_of(record, ids), "seen_at": np.full(len(ids), np.inf)}
     yield from outcomes.outcomes_true(told := _with_outcomes(record, feed))

@@ -75,7 +75,7 @@ def _stalled_racks(draft: Draft, racks: str) -> None:
 
 
 def _planned_work(draft: Draft, loud: str) -> None:
-    """On a neighbour, or on a neighbour's other neighbour, if that leaves the loud switch its clear links."""
+    """Adds work on a neighbour, or on a neighbour's neighbour, if that leaves the loud switch its clear links."""
     random, layout = draft.random, draft.layout
     for _ in range(8):
         near = random.choice(sorted(random.choice(layout.sides(loud))))

@@ -35,7 +35,8 @@ class Draft:
         self.set_fabric(self.shape)
 
     def set_fabric(self, fabric: Shape | FabricFile) -> None:
-        """Before any event is added. A wiring must be that of `shape`, changed, with the same names."""
+        """Sets the fabric, before any event is added. A wiring must be that of `shape`, changed, with the same
+        names."""
         self.fabric, self.layout = fabric, Layout(fabric)
         self._sides = {switch: self.layout.sides(switch) for switch in self.layout.switches}
         self._groups = {side for sides in self._sides.values() for side in sides}
@@ -101,7 +102,8 @@ class Draft:
         return frozenset() if event.kind == "link_down" else self._ends(event)
 
     def _is_sparse(self, events: list[Event]) -> bool:
-        """Under half of any switch's neighbours in a tier are in trouble: more is for the `neighbours` campaign."""
+        """Whether under half of any switch's neighbours in a tier are in trouble. More is for the campaign
+        `neighbours`."""
         spoilt = frozenset[str]().union(*map(self._spoilt, events))
         if any(len(group & spoilt) > max(1, (len(group) - 1) // 2) for group in self._groups):
             return False
@@ -130,6 +132,6 @@ class Draft:
 
 
 def _is_loud(event: Event) -> bool:
-    """Such a fault spoils the probes of many other switches. Two at once could leave a third no clean path."""
+    """Whether a fault spoils the probes of many other switches. Two at once could leave a third no clean path."""
     is_whole_switch = isinstance(event, SwitchFault) and event.peer is None and tier_of(event.switch) != "tor"
     return is_whole_switch and getattr(event, "rate", 0) >= LOUD_RATE

@@ -19,7 +19,7 @@ WORST_PORT_RATE = 0.5  # a host's port that drops nearly everything looks like a
 
 
 def meets_no_probe(fault: SwitchFault, shape: Shape) -> bool:
-    """Or leaves no trace on any. Such a fault is never drawn."""
+    """Whether a fault meets no probe, or leaves no trace on any. Such a fault is never drawn."""
     if tier_of(fault.switch) != "tor":
         return False
     only_between_hosts = fault.direction == "across"
@@ -37,12 +37,13 @@ def looks_like_the_hosts(fault: SwitchFault, shape: Shape) -> bool:
 
 
 def looks_like_shut_links(fault: SwitchFault) -> bool:
-    """At a switch with no host below it, which only loopbacks reach. No alert is then due."""
+    """Whether a fault looks like shut links at a switch with no host below it, which only loopbacks reach. No alert is
+    then due."""
     return fault.kind == "switch_down" or drops_everything(fault)
 
 
 def drops_everything(fault: SwitchFault) -> bool:
-    """Of what passes its place in one queue at least, whatever the size and the moment."""
+    """Whether a fault drops all that passes its place in one queue at least, whatever the size and the moment."""
     spares_some = fault.min_bytes or fault.per_bytes or fault.every
     return fault.kind in ("loss", "blackhole") and fault.rate == 1 and not spares_some
 
@@ -93,7 +94,7 @@ def _only_at_host_ports(fault: SwitchFault, direction: str, stage: str) -> bool:
 
 
 def _share_on_chip(fault: SwitchFault, chip: int, shape: Shape) -> float:
-    """Of the spine's ports that the fault acts on; for `any`, on the side where the chip has more."""
+    """The chip's share of the spine's ports that the fault acts on; for `any`, on the side where it has more."""
     to_borders, to_leaves = (
         len(range(chip, ports, shape.spine_chips)) / ports for ports in (shape.borders, shape.pods)
     )

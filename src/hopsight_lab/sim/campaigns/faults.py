@@ -41,7 +41,8 @@ def draw_loss(draft: Draft, **fixed: Any) -> SwitchFault:
 
 
 def draw_due(draft: Draft, switch: str, shape: str, when: dict[str, float], loud: bool = False) -> SwitchFault | None:
-    """None if that switch cannot have such a fault. Shapes may be combined, as in `chip+min_bytes`."""
+    """Draws a fault that is due an alert; None if that switch cannot have such a one. Shapes may be combined, as in
+    `chip+min_bytes`."""
     random, narrowed = draft.random, dict[str, Any]()
     for part in shape.split("+"):
         if (more := _narrowed(draft, switch, part)) is None:

@@ -26,7 +26,7 @@ def links(random: Random) -> Draft:
 
 
 def loud(random: Random) -> Draft:
-    """From 1% to all of the packets, on whole switches, chips and links."""
+    """Faults that take from 1% to all of the packets, on whole switches, chips and links."""
     draft = working_day(random, spine_chips=random.choice([2, 4]))
     return with_faults(draft, LOUD_SHAPES, (SHORT_S, SHORT_S, LONG_S), loud=True)
 

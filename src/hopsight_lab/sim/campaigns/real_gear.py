@@ -55,7 +55,7 @@ def _early_copies(draft: Draft) -> None:
 
 
 def _firewalls(draft: Draft) -> None:
-    """Without IP-in-IP some hosts must answer, or no probe would ever come back."""
+    """Gives hosts firewalls. Without IP-in-IP some must answer, or no probe would ever come back."""
     share = 0.3 if draft.of_kind("decap_limit") else draft.random.choice([0.3, 1, 1])
     fields = {"kind": "host_firewall", "rack": routine.some_racks(draft), "share": share}
     draft.add({"at": 0, "icmp": draft.random.random() < 0.5} | fields)
@@ -93,8 +93,8 @@ def _with(draft: Draft, kind: str) -> frozenset[str]:
 
 
 def _is_behind_firewalls(draft: Draft, fault: SwitchFault) -> bool:
-    """Nothing comes up from a silent host. On the way down to it, only the copies' sequence numbers can tell a lost
-    probe from a lost copy."""
+    """Whether firewalls hide the fault. Nothing comes up from a silent host. On the way down to it, only the copies'
+    sequence numbers can tell a lost probe from a lost copy."""
     for firewall in draft.of_kind("host_firewall"):
         may_be_silent = fault.switch in draft.layout.place_of(firewall) and (firewall.share == 1 or fault.peer)
         if may_be_silent and (due.from_hosts(fault) or (due.to_hosts(fault) and draft.shape.erspan == 1)):

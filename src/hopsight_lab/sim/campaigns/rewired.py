@@ -28,7 +28,7 @@ def bundles(random: Random) -> Draft:
 
 
 def bonds(random: Random) -> Draft:
-    """In half of the scenarios one ToR of a pair is switched off, and its partner then fails."""
+    """Bonded servers. In half of the scenarios one ToR of a pair is switched off, and its partner then fails."""
     draft = _rewired(random, wirings.bond_servers)
     if random.random() < 0.5:
         off, partners = random.choice(sorted(_wiring(draft).partners.items()))

@@ -49,7 +49,7 @@ def switch_away(draft: Draft) -> None:
 
 
 def light_congestion(draft: Draft) -> None:
-    """As much as most racks have all day."""
+    """Adds as much congestion as most racks have all day."""
     for racks, most in (("tor-*", QUIET_RATE / 10), (some_racks(draft), QUIET_RATE / 2)):
         rate = log_uniform(draft.random, most / 5, most)
         draft.add({"at": 0, "kind": "congestion", "switch": racks, "direction": "down", "rate": rate})

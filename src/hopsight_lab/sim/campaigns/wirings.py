@@ -48,14 +48,15 @@ def rack_probers(topology: TopologyFile, random: Random) -> None:
 
 
 def split_in_two(topology: TopologyFile) -> None:
-    """Into fabrics that share nothing. The second gets half of the probers, borders, pods, and each plane's spines."""
+    """Splits the topology into fabrics that share nothing. The second gets half of the probers, borders, pods, and each
+    plane's spines."""
     second = _second_half(topology)
     for switch in topology.switches:
         switch.ports = [it for it in switch.ports if it in topology.hosts or (it in second) == (switch.name in second)]
 
 
 def join_buildings(topology: TopologyFile, random: Random) -> list[tuple[str, str]]:
-    """After `split_in_two`. Returns the links, of which each switch has one at most."""
+    """Links the two fabrics of `split_in_two`. Returns the links, of which each switch has one at most."""
     second, tier = _second_half(topology), random.choice(["border", "border", "spine", "leaf"])
     alike = [switch for switch in topology.switches if switch.tier == tier]
     pairs = [*zip(*([it for it in alike if (it.name in second) == half] for half in (False, True)), strict=True)]
@@ -66,7 +67,7 @@ def join_buildings(topology: TopologyFile, random: Random) -> list[tuple[str, st
 
 
 def flatten_second_fabric(topology: TopologyFile, top: str) -> None:
-    """After `split_in_two`. All above that tier goes, and the probers link to each of its switches."""
+    """Takes all above that tier from `split_in_two`'s second fabric, and links the probers to each of its switches."""
     second, order = _second_half(topology), ["border", "spine", "leaf", "tor"]
     gone = {it.name for it in topology.switches if it.name in second and order.index(it.tier) < order.index(top)}
     topology.switches = [switch for switch in topology.switches if switch.name not in gone]
@@ -82,7 +83,7 @@ def remove_all_hosts(topology: TopologyFile) -> None:
 
 
 def _second_half(topology: TopologyFile) -> set[str]:
-    """Of a Clos with four borders, four pods and four spines in each plane."""
+    """The second half of a Clos with four borders, four pods and four spines in each plane."""
     second = {*[*topology.probers][len(topology.probers) // 2 :]}
     for switch in topology.switches:
         numbers = switch.name.split("-")[1:]

@@ -99,7 +99,8 @@ class State(NamedTuple):
         return any(copy.has_write and copy.generation for s in self.stores for copy in (s.in_use, s.aside))
 
     def simplified(self) -> "State":
-        """Without what can no longer matter, so that states which differ in nothing else are searched only once."""
+        """The state without what can no longer matter, so that states which differ in nothing else are searched
+        once."""
         is_comparing = any(Phase.decided <= store.phase <= Phase.digested and store.decision for store in self.stores)
         return self._replace(stores=_simplified(self.stores, is_comparing))
 

@@ -101,7 +101,7 @@ class Model:
             yield "finds a quorum", me, state.with_store(me, phase=Phase.asking, generation=generation)
 
     def look_again(self, state: State, me: int, heard: Heard) -> Steps:
-        """This look is the one that counts, so it is here that the two answers may be of different moments."""
+        """A guard's last look before it starts. Here the two answers may be of different moments."""
         store, first, seen = state.stores[me], _first_asked_by(me), list(heard)
         seen[me], seen[first] = asking.said_by(store._replace(phase=Phase.waiting)), store.first_answer or heard[first]
         looked = state.with_store(me, first_answer=None)
@@ -155,7 +155,7 @@ class Model:
 
     @staticmethod
     def may_need_operator(state: State) -> bool:
-        """With two disks empty, nothing shows whether the third was up to date."""
+        """Whether two disks are empty, so that nothing shows whether the third was up to date."""
         stores = state.stores
         is_stopped = all(store.phase == Phase.waiting for store in stores)
         generation = max(1, *(store.newest.generation for store in stores))
@@ -188,7 +188,7 @@ class Model:
 
 
 def stopped(state: State, me: int) -> State:
-    """With a new stop, so that what the others know of it is out of date."""
+    """The state with that store stopped anew, so that what the others know of it is out of date."""
     for number, store in enumerate(state.stores):
         if store.decision:
             stops = tuple((starter, FORMER if starter == me else stop) for starter, stop in store.decision.stops)

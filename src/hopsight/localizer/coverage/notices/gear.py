@@ -32,7 +32,8 @@ class Gear:
         self._site, self._evidence, self._rival_at, self._reasons = evidence.site, evidence, rival_at, reasons
 
     def find(self, now: float) -> Iterator[Finding]:
-        """With no host below a switch, no routed probe tells sound gear from faulty, so it is only `unreachable`."""
+        """The findings about switches in maintenance, shut links and missing IP-in-IP. With no host below a switch, no
+        routed probe tells sound gear from faulty, so it is only `unreachable`."""
         is_hostless = self._evidence.links.is_hostless
         for node in np.flatnonzero(self._reasons == Reason.maintenance).tolist():
             yield Finding("maintenance", node, Reason.maintenance.sentence)
@@ -48,7 +49,8 @@ class Gear:
             yield Finding("link_shut", upper, text.format(self._site.name_of(lower)), lower, told_as=kind)
 
     def refutes(self, finding: Finding, now: float) -> bool:
-        """A shut link's notice ends when something crosses it, or another fault explains why nothing does."""
+        """Whether the evidence ends that finding. A shut link's notice ends when something crosses it, or another fault
+        explains why nothing does."""
         evidence, graph, node = self._evidence, self._site.graph, finding.node
         if finding.kind == "link_shut":
             port = port_towards(graph, node, LOWER, finding.peer)
@@ -73,8 +75,9 @@ class Gear:
         return np.maximum.reduceat(np.where(graph.far_port[ports] != NONE, times, 0), firsts)[which]
 
     def _without_decap(self, now: float) -> np.ndarray:
-        """Loopbacks must be seen to reach the switch, since those that die above say nothing of it; and routed probes
-        must pass it. A neighbour must show that it would have taken them on."""
+        """The switches that seem to end no IP-in-IP. Loopbacks must be seen to reach the switch, since those that die
+        above say nothing of it; and routed probes must pass it. A neighbour must show that it would have taken them
+        on."""
         evidence, fabric, graph = self._evidence, self._site.fabric, self._site.graph
         # A top switch's link to one of the probers may get too few loopbacks to read as shut. Those below it will do.
         refusing = (node for node in evidence.refusing if node < len(fabric))
@@ -100,8 +103,8 @@ class Gear:
         return [top for top in tops if (links.table["state"][ports_of(graph, top, LOWER)] == State.shut).all()]
 
     def _shut_links(self, now: float) -> np.ndarray:
-        """Their upper ends, and their lower ends. Loopbacks must keep dying on the link while they pass the other
-        links of both its ends, which a policer at either would stop too."""
+        """The upper and the lower ends of the links that are shut. Loopbacks must keep dying on the link while they
+        pass the other links of both its ends, which a policer at either would stop too."""
         evidence, graph, rival_at = self._evidence, self._site.graph, self._rival_at
         ports = evidence.links.having(State.shut)
         ports = ports[np.maximum(graph.owner[ports], graph.peer[ports]) < len(self._site.fabric)]

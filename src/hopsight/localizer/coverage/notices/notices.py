@@ -55,7 +55,8 @@ class Notices:
         self._probers.add(rows)
 
     def review(self, now: float) -> None:
-        """Only a cell's owner calls `of`. A standby must know as much of the last seconds when it takes over."""
+        """Keeps the notices' evidence fresh. Only a cell's owner calls `of`. A standby must know as much of the last
+        seconds when it takes over."""
         self._last_hop.review(now)
         self._probers.fade(now)
         if now - self._viewed_at > SILENT_S:
@@ -94,7 +95,7 @@ class Notices:
             self._check.rival_at[rival, nodes] = now
 
     def _with_only_late_replies(self, now: float) -> list[int]:
-        """Of the ToRs that send no copies."""
+        """The ToRs that send no copies, pass no loopbacks and whose hosts answer late."""
         evidence, tors = self._evidence, slice(self._site.fabric.first_tor, len(self._site.fabric))
         is_so = evidence.baselines.is_short_of_replies() & (evidence.baselines.late_reply_at[tors] > now - SILENT_S)
         found = tors.start + np.flatnonzero(is_so & ~evidence.mirrors.is_heard(now, tors))

@@ -40,7 +40,7 @@ class Unlocated:
         self._had_culprit = np.zeros(len(self._site.fabric), bool)  # near it, and its loss was ambiguous all the same
 
     def find(self, now: float) -> Iterator[Finding]:
-        """Of two for one switch, the first is told."""
+        """Yields the findings. Of two for one switch, the first is told."""
         if (dying := self._evidence.dying.sum(axis=1).max()) >= self._dying or now - self._dying_at > STEADY_S:
             self._dying, self._dying_at = dying, now
         yield from self._of_pods(now)
@@ -78,7 +78,7 @@ class Unlocated:
                     yield Finding("ambiguous_loss", node, AMBIGUOUS, since=trial.promising_since)
 
     def _neighbours(self, node: int, side: int | None = None) -> np.ndarray:
-        """Switches and probers."""
+        """The switches and probers that the node links to, on one side or on both."""
         peers = self._site.graph.peer[ports_of(self._site.graph, node, side)]
         return peers[peers < self._site.nodes]
 
@@ -87,8 +87,8 @@ class Unlocated:
         return bool(self._evidence.known.faults["rate"][near].any() or now - self._alone_at[near].max() < ACTIVE_S)
 
     def _loses_on_links(self, trial: Trial, now: float) -> bool:
-        """Many probes, which several neighbours could have lost instead. If those are the probers, and it is one of
-        several top switches, they get the notice."""
+        """Whether the suspect loses many probes that several neighbours could have lost instead. If those are the
+        probers, and it is one of several top switches, they get the notice."""
         fabric, lead = self._site.fabric, trial.lead
         if lead is None or trial.rival != NONE or trial.aim.side == NONE or not trial.is_doubted:
             return False
@@ -108,14 +108,14 @@ class Unlocated:
         return QUIET_SHARE * self._site.promise.loss + float(by_dead)
 
     def _is_amid_overrun_policers(self, node: int, now: float) -> bool:
-        """Most of its neighbours on one side have just been cutting runs or copies, as when a loud fault makes suspects
-        of them all. The single probes that then lack a copy seem lost on its links."""
+        """Whether most of the node's neighbours on one side have just been cutting runs or copies, as when a loud fault
+        makes suspects of them all. The single probes that then lack a copy seem lost on its links."""
         policed_at, sides = self._evidence.policers.policed_at, (self._neighbours(node, s) for s in (UPPER, LOWER))
         last_at = (policed_at[:, peers][[LOOPBACKS, COPIES]].max(axis=0) for peers in sides)
         return any(2 * np.count_nonzero(now - at < SILENT_S) > len(at) for at in last_at)
 
     def _loops_through_harsh_policers(self, trial: Trial) -> bool:
-        """Its trial is of loopbacks, and most of its neighbours on that side are known to let hardly any through."""
+        """Whether a trial is of loopbacks, and most neighbours on that side are known to let hardly any through."""
         limits = self._evidence.policers.limits[LOOPBACKS, self._neighbours(trial.node, trial.aim.side)]
         return bool(trial.aim.cell & PINNED and 2 * np.count_nonzero(limits < LEAST_LOOPED) > len(limits))
 
@@ -140,7 +140,7 @@ class Unlocated:
             yield from (_lasting(twin, text) for twin in twins)
 
     def _of_pods(self, now: float) -> Iterator[Finding]:
-        """One text for each switch, the widest that is true. What happened during its maintenance is no news."""
+        """One finding for each switch, the widest that is true. What happened during its maintenance is no news."""
         self._worked_at[self._reasons == Reason.maintenance], texts = now, dict[int, str]()
         for node, upper in self.dark_pods(now).items():
             texts[node] = DARK_POD.format(self._site.name_of(upper))
@@ -161,7 +161,7 @@ class Unlocated:
         yield from (_lasting(node, text) for node, text in texts.items() if self._worked_at[node] < now)
 
     def _is_answered(self, kind: Kind, outage: Outage, now: float) -> bool:
-        """Whether one of its ToRs still answers at its own address, or a host there late. Then some packets get in."""
+        """Whether packets get into the pod: a ToR still answers at its own address, or a host there late."""
         replied_at = self._evidence.baselines.late_reply_at[outage.tors].max(initial=-np.inf)
         return bool(not kind.is_large and kind.traffic == ANY and replied_at > now - SILENT_S / 2)
 
@@ -186,7 +186,7 @@ class Unlocated:
 
 
 def _lasting(node: int, text: str) -> Finding:
-    """Its evidence already spans the time that the check asks for."""
+    """A finding whose evidence already spans the time that the check asks for."""
     return Finding("ambiguous_loss", node, text, since=-np.inf)
 
 

@@ -80,7 +80,7 @@ class Finding(NamedTuple):
 
 class Findings:
     def __init__(self, evidence: Evidence, fault: np.void, now: float, least_rate: float = 0.0) -> None:
-        """Its lost runs are read at `least_rate`, if that is above the fault's own."""
+        """The fault's lost runs are read at `least_rate`, if that is above its own rate."""
         self._graph, self._classes, self._fault = evidence.site.graph, [*evidence.site.probing.classes], fault
         self._flows, self._first_place = evidence.flows, int(evidence.places.first[fault["node"]])
         self._whole = table_of(evidence, fault, now, least_rate)
@@ -107,15 +107,15 @@ class Findings:
 
     @property
     def loses_beside(self) -> bool:
-        """For a link or chip: whether the other ports of its side lose more than a sound switch, and not far less."""
+        """Whether the ports beside a faulty link or chip lose more than a sound switch, and not far less than it."""
         here, beside = (self._table.counts[:, :, places] for places in (HERE, [SAME_CHIP, ELSEWHERE]))
         is_far_less = _loses_far_less(beside, here, WIDE_MARGIN**2)
         return _loses(beside[EVENTS].sum(), beside[PROBES].sum(), 2 * CLEAR_ODDS) and not is_far_less
 
     @property
     def may_be_wider(self) -> bool:
-        """For a link: whether all that the next wider fault would hit have lately lost about as much. One short count
-        in a hundred has all of two equal links' losses on one."""
+        """Whether all the links that the next wider fault would hit have lately lost about as much as the faulty one.
+        One short count in a hundred has all of two equal links' losses on one."""
         graph, port, table = self._graph, int(self._fault["port"]), self._whole.since(self._lately)
         if port == NONE or graph.far_port[port] == NONE:
             return False
@@ -132,8 +132,8 @@ class Findings:
         return rate
 
     def fields(self, said: Part | None = None) -> dict[str, Any]:
-        """Those of a `Part`. What was `said` of the same place stands, with its arms, until this table belies it; and a
-        detail that has been taken back is not given again."""
+        """The fields for a `Part`. What was `said` of the same place stands, with its arms, until this table belies it;
+        and a detail that has been taken back is not given again."""
         found: dict[str, Any] = {"arms": [*self.rate.arms] if self.rate else []}
         for comparison, finding in self.of.items():
             before = [arm for arm in said.arms if arm.compares == comparison] if said else []
@@ -151,7 +151,7 @@ class Findings:
         return found
 
     def belies(self, said: Part) -> bool:
-        """Whether it loses probes of a direction, class or size that the alert says are spared."""
+        """Whether the fault loses probes of a direction, class or size that the alert says are spared."""
         return any(getattr(said, name) != widest and self._belies(it, said) for it, (name, widest) in DETAILS.items())
 
     def _belies(self, comparison: Comparison, said: Part) -> bool:
@@ -181,8 +181,8 @@ class Findings:
         return _loses(events, arm.sum(), RIVAL_ODDS)
 
     def _link(self) -> Finding:
-        """Against the other links of its chip; or if it has none on that side, against the rest of the side, and
-        against the chip's links on the other side."""
+        """Compares the link with the others of its chip; or if it has none on that side, with the rest of the side and
+        with the chip's links on the other side."""
         graph, port = self._graph, int(self._fault["port"])
         side = ports_of(graph, graph.owner[port], side_of(graph, port)) if port != NONE else range(0)
         has_mates, found = np.count_nonzero(graph.chip[side] == graph.chip[port]) > 1, Finding(port != NONE, [])
@@ -223,8 +223,9 @@ class Findings:
         return found
 
     def _may_only_seem_of(self, family: str, evidence: Evidence, now: float) -> bool:
-        """The families differ in two more respects. A large loopback shrinks twice as fast over IPv6, so that a fault
-        of large packets may spare it. And each has its own mirror rule: without one, its losses are not placed."""
+        """Whether the fault may only seem to be of that address family. The families differ in two more respects. A
+        large loopback shrinks twice as fast over IPv6, so that a fault of large packets may spare it. And each has its
+        own mirror rule: without one, its losses are not placed."""
         if not family:
             return False
         is_own = np.array([is_within(name, family) for name in self._classes])
@@ -250,8 +251,9 @@ class Findings:
         return ways
 
     def _direction(self) -> Finding:
-        """A probe that goes up through a switch has just gone down through it, and has shrunk since. So it shows that
-        the way up is spared only if it is small, and only against loss that would not have taken it the first time."""
+        """What the probes show about the fault's direction. A probe that goes up through a switch has just gone down
+        through it, and has shrunk since. So it shows that the way up is spared only if it is small, and only against
+        loss that would not have taken it the first time."""
         ways, pattern = self._ways(self._spell), self._fault["pattern"]
         for arm in ways.values():
             arm[UNSURE], arm[EVENTS] = arm[UNSURE] + arm[EVENTS] - arm[ONE_WAY], arm[ONE_WAY]
@@ -275,8 +277,8 @@ class Findings:
         return across if across.shown or (found.is_open and across.is_open) else found
 
     def _may_be_one_neighbours(self, way: int) -> bool:
-        """For a whole switch that also loses east-west: whether nearly all of its losses that way lie on one link. That
-        neighbour may have a fault that is not yet proved."""
+        """Whether nearly all losses on one way through a whole switch, which also loses east-west, lie on one link.
+        That neighbour may have a fault that is not yet proved."""
         losses = self._table.losses[self._table.losses["cell"][:, PLACE] == HERE]
         own, ways = losses[losses["cell"][:, WAY] == way], losses["cell"][:, WAY]
         if self._fault["slot"] >= BY_CHIP or losses["events"] @ (ways == ACROSS) < LEAST_EVENTS:
@@ -286,8 +288,9 @@ class Findings:
 
 
 def _may_lack_losses(evidence: Evidence, fault: np.void) -> bool:
-    """Its rate is then only a least value. Losses beside a link that this decider's topology lacks are left out. And
-    where hosts do not answer, only a ToR's numbering shows a drop, which it does not where copies are interleaved."""
+    """Whether some of the fault's losses may not show, so that its rate is only a least value. Losses beside a link
+    that this decider's topology lacks are left out. And where hosts do not answer, only a ToR's numbering shows a drop,
+    which it does not where copies are interleaved."""
     node, fabric = int(fault["node"]), evidence.site.fabric
     is_towards_hosts = fabric.first_tor <= node < len(fabric) and not fault["sort"] & PINNED
     is_towards_hosts = is_towards_hosts and supposed_ways(fault, int(evidence.places.first[node]))[DOWN]
@@ -319,7 +322,7 @@ def _compare(
 
 
 def _odds_of_sparing(hit: np.ndarray, other: np.ndarray) -> float:
-    """That the other arm loses SPARED_SHARE as often, against just as often; given how many both lost in each cell."""
+    """The odds that the other arm loses SPARED_SHARE as often, against just as often, given both arms' losses."""
     ratio = (other[[PROBES, RUNS]] / hit[[PROBES, RUNS]].clip(1e-9)).min(axis=0)
     lost = (other[EVENTS] + other[UNSURE]) * (hit[PROBES] > 0)
     ratio = ratio.clip(max=MOST_RATIO) * (hit[PROBES] > 0)
@@ -328,11 +331,12 @@ def _odds_of_sparing(hit: np.ndarray, other: np.ndarray) -> float:
 
 
 def _loses_far_less(arm: np.ndarray, other: np.ndarray, factor: float = WIDE_MARGIN) -> bool:
-    """No arm loses more than all its probes, though a run that no copy showed is counted only among the lost."""
+    """Whether one arm loses that many times less than the other. No arm loses more than all its probes, though a run
+    that no copy showed is counted only among the lost."""
     (lost, probed), (others_lost, others_probed) = ((it[LOST].sum(), it[PROBES].sum()) for it in (arm, other))
     return bool(factor * lost * max(others_probed, others_lost) < others_lost * probed)
 
 
 def _loses(events: float, probed: float, odds: float) -> bool:
-    """More than a sound switch."""
+    """Whether those losses are more than a sound switch has."""
     return bool(events >= LEAST_EVENTS - 1 and odds_against(events / max(probed, events), BACKGROUND, events) > odds)

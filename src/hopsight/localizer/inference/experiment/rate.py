@@ -48,7 +48,7 @@ class Rate(NamedTuple):
     former: np.ndarray  # the same for its rate before that; empty if there was none
 
     def share_before(self, moment: float) -> float:
-        """What it was already losing by then; 0 if its last two rates both began later."""
+        """What the fault was already losing by then; 0 if its last two rates both began later."""
         if self.since < moment:
             lost, probed = self.steady[1:, self.steady[0] < moment].sum(axis=1)
         else:
@@ -57,7 +57,7 @@ class Rate(NamedTuple):
 
 
 def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
-    """None if the table has too few of its losses, or cannot be trusted. `first_place` is its switch's."""
+    """The fault's rate, or None if the table is too thin or cannot be trusted. `first_place` is its switch's."""
     counts, losses = table.counts[:, :, HERE], table.losses[table.losses["cell"][:, PLACE] == HERE]
     is_taken = _supposed(table, first_place)
     on_its_ways = is_taken.any(axis=(1, 2, 3), keepdims=True)
@@ -140,7 +140,7 @@ def _samples(losses: np.ndarray, is_taken: np.ndarray) -> float:
 
 
 def _odds_of_two_rates(lost: np.ndarray, probed: np.ndarray, all_lost: float, all_probed: float) -> np.ndarray:
-    """That a part has a rate of its own, and the rest another, against one rate for all."""
+    """The odds that a part has a rate of its own, and the rest another, against one rate for all."""
     odds = np.zeros(np.shape(lost))
     for own, of in ((lost, probed), (all_lost - lost, all_probed - probed)):
         odds += own * np.log(np.maximum(own, 1e-9) / all_lost / np.maximum(of / all_probed, 1e-9))

@@ -68,21 +68,22 @@ class Table(NamedTuple):
     other_ports: np.ndarray  # beside its link or chip, that are not shut, nor lead to another fault or a silent mirror
 
     def since(self, moment: float) -> "Table":
-        """Of the probes that were sent from then on."""
+        """The table of the probes that were sent from then on."""
         first = int(np.searchsorted(self.times, moment))
         losses = self.losses[self.losses["cell"][:, MOMENT] >= first]
         losses["cell"][:, MOMENT] -= first
         return self._replace(counts=self.counts[:, first:], losses=losses, times=self.times[first:])
 
     def before(self, moment: float) -> "Table":
-        """Of the probes that were sent until then."""
+        """The table of the probes that were sent until then."""
         end = int(np.searchsorted(self.times, moment))
         losses = self.losses[self.losses["cell"][:, MOMENT] < end]
         return self._replace(counts=self.counts[:, :end], losses=losses, times=self.times[:end])
 
 
 def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float = 0.0) -> Table:
-    """Lost runs are read at the highest rate that the fault has lately had, and at least at `least_rate`."""
+    """The table of the marked probes that lately crossed a fault's switch, and of their losses. Lost runs are read at
+    the highest rate that the fault has lately had, and at least at `least_rate`."""
     node, passages = int(fault["node"]), evidence.passages
     since = min(now - SPAN_S, max(evidence.history.counted_since[node], now - QUIET_S))
     since = max(since, passages.whole_since, evidence.log.since(0)["at"][0] if evidence.log.first else since)
@@ -163,7 +164,7 @@ def shared_stage(fault: np.void) -> int:
 
 
 def chip_mates_across(graph: Graph, port: int) -> list[int]:
-    """For a line chip's only port on its side of the switch: the chip's ports on the other side."""
+    """The ports that a line chip has on the other side of its switch, if this is its only one on its own side."""
     ports = ports_of(graph, graph.owner[port]) if port != NONE else range(0)
     mates = [at for at in ports if at != port and graph.chip[at] == graph.chip[port]]
     is_alone = all(side_of(graph, at) != side_of(graph, port) for at in mates) and len(mates) < len(ports) - 1
@@ -185,15 +186,15 @@ def _side_of_part(evidence: Evidence, fault: np.void) -> int:
 
 
 def _other_faults(evidence: Evidence, fault: np.void) -> list[np.void]:
-    """Those that have been proved on other links or chips of its switch."""
+    """The faults that have been proved on other links or chips of the same switch."""
     proved = evidence.known.faults[fault["node"]], *evidence.known.others[fault["node"]]
     is_narrow = (it for it in proved if it["rate"] and it["slot"] >= BY_CHIP)
     return [it for it in is_narrow if it["place"] != fault["place"] and not NONE != it["port"] == fault["port"]]
 
 
 def _far_worse_link(graph: Graph, fault: np.void, crossed: np.ndarray, rows: np.ndarray) -> int:
-    """For random loss of a whole switch: the port to another switch at which the same kinds of probe fare far worse
-    than at the rest, or NONE. That neighbour has a fault too, though it may be unproved, or proved only in part."""
+    """The port of a switch with random loss at which the same kinds of probe fare far worse than at the rest, or NONE.
+    That neighbour has a fault too, though it may be unproved, or proved only in part."""
     if fault["slot"] >= BY_CHIP or fault["pattern"] != RANDOM or len(rows) < LEAST_EVENTS:
         return NONE
     hops, losses = hops_at(rows, _hop_at_switch(fault, rows)), rows["loss"]
@@ -284,8 +285,8 @@ def _possible(evidence: Evidence, fault: np.void, log: LossLog, since: float) ->
 
 
 def _shows_its_way(evidence: Evidence, fault: np.void, rows: np.ndarray, numbers: np.ndarray) -> np.ndarray:
-    """Not so a damaged probe that passed the switch twice between two copies. Nor, on one link, a loopback that was to
-    go over that and straight back: it leaves the same copies whichever way it was lost. Nor a reply below a policed
+    """Whether each loss shows on which way it was lost. A damaged probe that passed the switch twice between two copies
+    does not. Nor does a loopback that was to go over the faulty link and straight back, or a reply below a policed
     mirror whose next hop no copy showed, since a fault further up may have taken it."""
     path, every = rows["path"], np.arange(len(rows))[:, None]
     visits = (path["node"] == fault["node"]) & (path["weights"][..., fault["mode"]] > 0.5)
