@@ -153,7 +153,8 @@ class Cluster:
 
     def _write_files(self, controls: bool, wire: Wire) -> None:
         self.folder.mkdir(parents=True, exist_ok=True)
-        (self.folder / TOPOLOGY).write_text((told := topology_as_told(self.scenario)).model_dump_json())
+        told = topology_as_told(self.scenario)
+        (self.folder / TOPOLOGY).write_text(told.model_dump_json(exclude_defaults=True))  # older releases can read it
         (self.folder / SECRET).touch(mode=0o600)
         (self.folder / SECRET).write_text(secrets.token_hex(32))
         config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET}
