@@ -10,6 +10,7 @@ from hopsight.api.readers.feeds import OutcomeFeed
 from hopsight.api.readers.turns import Queue
 
 END = 5000
+BATCHES_PER_S = 3  # of one prober
 
 
 def test_a_reader_that_keeps_up_with_the_outcomes_waits_for_none_that_reads_their_history(monkeypatch):
@@ -29,6 +30,15 @@ def test_a_reader_that_keeps_up_with_the_outcomes_waits_for_none_that_reads_thei
         assert await asyncio.gather(*behind) == ["a page"] * 2
 
     asyncio.run(read())
+
+
+def test_a_reader_ten_seconds_behind_still_keeps_up_however_many_probers_there_are():
+    async def keeps_up(probers: int, seconds: int) -> bool:
+        feed = OutcomeFeed(SimpleNamespace(outcomes_end=lambda: 10**6), probers)
+        return await feed.is_keeping_up(str(10**6 - seconds * probers * BATCHES_PER_S))
+
+    for probers in (2, 8, 49):
+        assert asyncio.run(keeps_up(probers, 10)) and not asyncio.run(keeps_up(probers, 60))
 
 
 def test_turns_that_compute_take_only_their_share_of_the_time(monkeypatch):

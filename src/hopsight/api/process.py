@@ -82,7 +82,7 @@ def run(config: Config, name: str) -> None:
         gnmi = SwitchWatch(config.gnmi, tracker.fabric) if config.gnmi else None
         repairs, stand_in = RepairKeeper(config, ledger, tracker, name, gnmi), StandIn(config, name, ledger, tracker)
         notifiers, warners = notifiers_for(config, name, ledger, history, tracker, repairs, stand_in)
-        in_loop = AlertFeed(history), OutcomeFeed(history)
+        in_loop = AlertFeed(history), OutcomeFeed(history, len(config.probers))
         archiving = archiver.start(config, ledger, name)
         node = ApiNode(name, config, history, tracker, archiving, ledger, notifiers, repairs, *in_loop, stand_in)
         stack.callback(node.alert_feed.close)

@@ -16,6 +16,7 @@ from hopsight_lab.audit.api import Api, Stopped
 from hopsight_lab.audit.site import Site
 
 PARTITIONS = 3
+PROBERS_PER_READER = 2  # of the unsampled feed: one reader of eight probers fell 50 s behind
 LOST_PAGES = 0.05  # the share that a reader throws away, as if it had crashed before saving the cursor
 
 
@@ -39,7 +40,9 @@ class Clients:
             query = {"sample": self._sample, "partition": part, "partitions": PARTITIONS}
             self.spawn(self._follow_outcomes, self._urls, f"part-{part}", **query)
         self.spawn(self._follow_alerts, self._urls, "hopping")
-        self.spawn(self._follow_outcomes, self._urls, "ranges", ranges=True)
+        parts = max(1, len(self.site.config["probers"]) // PROBERS_PER_READER)
+        for part in range(parts):
+            self.spawn(self._follow_outcomes, self._urls, "ranges", ranges=True, partition=part, partitions=parts)
         for job in (
             self._look_up_probes,
             self._list_alerts,

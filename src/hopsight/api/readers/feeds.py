@@ -19,7 +19,7 @@ from hopsight.ledger.history import History
 from hopsight.ledger.lineage import BadCursor, Feed, Lineage, position_in
 
 RECHECK_S = 0.5  # for the outcomes, and for the alerts in case no watch is working
-KEEPING_UP_BATCHES = 128  # chosen: over 10 s of two probers' batches
+KEEPING_UP_BATCHES = 64  # for each prober, and for two at least; chosen: 20 s of its batches, so a failover's backlog
 ALERTS: Feed = "alerts"
 WOKEN_AT_ONCE = 8  # uvloop accepts one connection in each round, so rounds must be short
 
@@ -148,8 +148,9 @@ class AlertFeed:
 
 
 class OutcomeFeed:
-    def __init__(self, history: History) -> None:
+    def __init__(self, history: History, probers: int = 2) -> None:
         self._end = SharedRead(lambda: run_sync(history.outcomes_end))
+        self._most_behind = KEEPING_UP_BATCHES * max(probers, 2)
 
     async def await_outcomes(self, cursor: str, wait_s: float) -> None:
         give_up_at = time.monotonic() + wait_s
@@ -158,7 +159,7 @@ class OutcomeFeed:
 
     async def is_keeping_up(self, cursor: str) -> bool:
         position = position_in(cursor)
-        return position > 0 and await self._end() - position <= KEEPING_UP_BATCHES
+        return position > 0 and await self._end() - position <= self._most_behind
 
 
 def _wake(woken: asyncio.Future[None]) -> None:
