@@ -25,6 +25,7 @@ from hopsight.ledger.codec import encode_seal
 from hopsight.ledger.history import History
 from hopsight.ledger.outcomes import Selection
 from hopsight_lab.cluster.ports import Ports
+from hopsight_lab.stores.cluster import OTHER_SETTINGS
 
 FILES, SEALS_PER_FILE, PROBES, MOST_EXCEPTIONS = 3, 100, 1000, 8
 RUNS = Selection(ranges=True)
@@ -33,15 +34,7 @@ SQL = "SELECT position, batch, count, usual, exceptions, outcomes, plan, paths F
 
 def start_ledger(folder: Path, stack: ExitStack) -> tuple[Config, Ledger]:
     port = stack.enter_context(closing(Ports())).take
-    settings = {
-        "topology": "unused",
-        "secret_file": "unused",
-        "probers": {"prober-0": {"mailbox": 1, "replies": 1, "gateway": 1}},
-        "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "capture": 1, "health": 1}},
-        "etcd": [port()],
-        "apis": {"api": {"http": 1}},
-    }
-    (folder / "hopsight.json").write_text(json.dumps(settings))
+    (folder / "hopsight.json").write_text(json.dumps(OTHER_SETTINGS | {"etcd": [port()]}))
     config = load_config(folder / "hopsight.json")
     url = f"http://{config.etcd[0]}"
     flags = [f"--data-dir={folder / 'etcd'}", f"--listen-peer-urls=http://127.0.0.1:{port()}"]

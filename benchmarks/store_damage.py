@@ -32,6 +32,7 @@ from hopsight.ledger.store import backup
 from hopsight.ledger.store.founding import allow_first_start
 from hopsight.ledger.store.reports import ask
 from hopsight_lab.cluster.ports import Ports
+from hopsight_lab.stores.cluster import OTHER_SETTINGS
 
 STORES = ("store-0", "store-1", "store-2")
 FILES = {"log": "wal/*.wal", "database": "snap/db", "snapshot": "snap/*.snap"}
@@ -53,12 +54,7 @@ Contents = dict[bytes, tuple[bytes, int, int]]
 class Trials:
     def __init__(self, folder: Path, stack: ExitStack, seed: int) -> None:
         port = stack.enter_context(closing(Ports())).take
-        settings = {
-            "topology": "unused",
-            "secret_file": "unused",
-            "probers": {"prober-0": {"mailbox": 1, "replies": 1, "gateway": 1}},
-            "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "capture": 1, "health": 1}},
-            "apis": {"api-0": {"http": 1}},
+        settings = OTHER_SETTINGS | {
             "stores": {name: {use: port() for use in ("client", "peer", "guard")} for name in STORES},
         }
         (folder / "hopsight.yaml").write_text(yaml.safe_dump(settings))

@@ -12,7 +12,7 @@ import pytest
 
 from hopsight.base.config import Config
 from hopsight.cluster import messages, transport
-from hopsight.cluster.dialect import Dialect, Interpreter, Unknown
+from hopsight.cluster.dialect import Dialect, Unknown
 from hopsight.cluster.encoding import DIALECT, MALFORMED, decode, encode
 from hopsight.cluster.holders import ByCell, Holders
 from hopsight.cluster.messages import ANALYZER, COPY, LOCALIZER
@@ -122,11 +122,3 @@ def test_a_message_without_a_field_that_has_no_default_is_malformed():
 def test_no_two_kinds_of_array_are_alike():
     """An array is sent under the name of its dtype, so two equal ones could be taken for each other."""
     assert len(DIALECT.dtype_numbers) == len(DIALECT.readers.arrays)
-
-
-def test_a_node_can_tell_whether_a_peer_knows_a_column():
-    new, (added,) = Interpreter(NEWER), set(NEWER_COPY.names) - set(COPY.names)
-    new.hear("older", DIALECT.id, 0, memoryview(DIALECT.description))
-    new.hear("alike", NEWER.id, NEWER.id, memoryview(b""))
-    assert new.has_column("alike", "COPY", added) and new.has_column("older", "COPY", "switch")
-    assert not new.has_column("older", "COPY", added) and not new.has_column("unheard", "COPY", added)

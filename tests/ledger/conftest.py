@@ -26,6 +26,7 @@ from hopsight.ledger.store.founding import allow_first_start
 from hopsight.ledger.store.reports import ask
 from hopsight_lab.cluster.ports import Ports
 from hopsight_lab.cluster.relay import Relay
+from hopsight_lab.stores.cluster import OTHER_SETTINGS
 
 PATIENCE_S = 30
 WITHOUT_GUARD = """
@@ -58,12 +59,7 @@ class Stores:
             routes.append((name, port(), port()))
             return {"advertise": routes[-1][1], "listen": routes[-1][2]}
 
-        settings = {
-            "topology": "unused",
-            "secret_file": "unused",
-            "probers": {"prober-0": {"mailbox": 1, "replies": 1, "gateway": 1}},
-            "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "capture": 1, "health": 1}},
-            "apis": {"api-0": {"http": 1}},
+        settings = OTHER_SETTINGS | {
             "stores": {name: {use: service(name) for use in ("client", "peer", "guard")} for name in self.names},
             "archive": {"min_free_mb": 0} | archive,
             "security": {"trusted_network": bool(host)},

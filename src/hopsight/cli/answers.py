@@ -153,4 +153,8 @@ def show_delays(table: DelayTable) -> None:
             )
         )
         for p99, p50, rack in timed[:NAMES_SHOWN]:
-            say(f"  {rack}: p50 {p50:.3g} ms, p99 {p99:.3g} ms")
+            say(f"  {rack}: p50 {_rounded(p50 or 0)} ms, p99 {_rounded(p99 or 0)} ms")
+
+
+def _rounded(number: float) -> str:
+    return f"{number:.3g}" if number < 100 else f"{number:,.0f}"

@@ -74,7 +74,6 @@ class Interpreter:
 
     def __init__(self, own: Dialect) -> None:
         self.own, self._readers = own, {own.id: own.readers}
-        self._columns = {own.id: _columns_in(own.description)}
         self._peers: dict[str, tuple[int, int]] = {}  # each one's dialect, and the one of ours that it has learnt
 
     def about(self, peer: str) -> tuple[list[int], bytes]:
@@ -88,14 +87,4 @@ class Interpreter:
         self._peers[peer] = dialect, learnt
         if description and dialect not in self._readers:
             self._readers[dialect] = self.own.readers_of(description)
-            self._columns[dialect] = _columns_in(description)
         return self._readers.get(dialect)
-
-    def has_column(self, peer: str, array: str, column: str) -> bool:
-        """Whether that peer is known to have the column in its arrays of that kind."""
-        return (array, column) in self._columns.get(self._peers.get(peer, (0, 0))[0], ())
-
-
-def _columns_in(description: bytes | memoryview) -> set[tuple[str, str]]:
-    dtypes = msgpack.unpackb(description, use_list=False)["dtypes"]
-    return {(name, column) for name, columns in dtypes if columns for column in described(columns).names or ()}

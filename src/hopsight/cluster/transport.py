@@ -149,10 +149,6 @@ class Transport:
     def live(self, role: str) -> list[str]:
         return self._liveness.live(role)
 
-    def all_have_column(self, role: str, array: str, column: str) -> bool:
-        """Whether every live node of another role knows that column. One of an older build reads rows without it."""
-        return all(self._interpreter.has_column(f"{role}/{name}", array, column) for name in self.live(role))
-
     def awaits(self, role: str) -> bool:
         return self._liveness.awaits(role, self._collected_at)
 

@@ -18,6 +18,14 @@ from hopsight_lab.cluster.ports import Ports
 from hopsight_lab.cluster.relay import Relay
 
 NAMES = ("store-0", "store-1", "store-2")
+# What a configuration needs besides its ledger, where no other node runs.
+OTHER_SETTINGS = {
+    "topology": "unused",
+    "secret_file": "unused",
+    "probers": {"prober-0": {"mailbox": 1, "replies": 1, "gateway": 1}},
+    "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "capture": 1, "health": 1}},
+    "apis": {"api-0": {"http": 1}},
+}
 CHUNK_BYTES = 2**20
 
 
@@ -39,12 +47,7 @@ class Cluster:
             routes.append((name, port(), port()))
             return {"advertise": routes[-1][1], "listen": routes[-1][2]}
 
-        settings = {
-            "topology": "unused",
-            "secret_file": "unused",
-            "probers": {"prober-0": {"mailbox": 1, "replies": 1, "gateway": 1}},
-            "analyzers": {"analyzer-0": {"mailbox": 1, "localizer": 1, "capture": 1, "health": 1}},
-            "apis": {"api-0": {"http": 1}},
+        settings = OTHER_SETTINGS | {
             "stores": {name: {use: service(name) for use in ("client", "peer", "guard")} for name in NAMES},
             "archive": {"min_free_mb": 0},
         }
