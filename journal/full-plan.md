@@ -3,6 +3,7 @@
 A prober may now send 6.5 million probes a second, and a large fleet's follow-up takes the time that its probers have in hand.
 A probe costs the prober about 15% less and the lab about 12% less. A prober that is short of time first stops reading payloads, then gives up follow-up, and only then sheds its baseline.
 `larkfield-production` now passes on 32 fast cores. **It takes 16 cores where the aim was 12.** Its p99 was 5.02 s in the last run, against an aim of 5.
+**Skimming payloads has since been [deleted](room-to-spare.md).**
 
 ## The problem
 

@@ -66,8 +66,8 @@ def test_loopbacks_count_as_far_as_their_loss_would_be_followed_up_and_less_if_a
     assert not len(crossings_of(replace(bench.site, rates=replace(bench.site.rates, is_busy=False)), sent))
 
 
-def at_lean_pace(bench, seconds: float) -> Iterator[int]:
-    fabric, rate = bench.site.fabric, KEPT_SHARE * bench.site.rates.needed
+def at_lean_pace(bench, seconds: float, more: float = 1.0) -> Iterator[int]:
+    fabric, rate = bench.site.fabric, more * KEPT_SHARE * bench.site.rates.needed
     looped, routed = bench.unmarked(0), np.zeros((len(fabric) - fabric.first_tor, bench.site.classes, 2))
     looped[fabric.first_tor :, BOUNCE, :, LARGE] = routed[..., LARGE] = rate
     for number, _ in enumerate(bench.rounds(seconds)):
@@ -163,3 +163,18 @@ def test_a_tor_passes_only_on_so_many_probes_that_the_promised_loss_would_have_t
     list(at_lean_pace(bench, 11))
     promise, probes = bench.site.promise, 10 * KEPT_SHARE * bench.site.rates.needed
     assert not passes(bench) or (1 - promise.loss) ** probes <= promise.miss_chance, "it passes on too few"
+
+
+@pytest.mark.parametrize("is_boosted", [True, False])
+def test_in_a_large_fleet_a_top_up_waits_for_the_boost_of_a_lost_loopback(new_bench, monkeypatch, is_boosted):
+    bench, ordered, more = new_bench(**BUSY), [], 1.12  # the plan has so many more loopbacks, since they shrink
+    monkeypatch.setitem(bench.site.__dict__, "batching", 2)
+    list(at_lean_pace(bench, 10, more))
+    bench.lose_unmarked(bench.loopbacks(TOR)[:1], 1, large=True, key=77)
+    shape = {"purpose": BOOST, "marked": False, "large": True, "visits": 1}
+    boost = np.array([segment(SWITCHES, bench.number[TOR], 3000, **shape)], SEGMENT)
+    for number in at_lean_pace(bench, 2, more):
+        if is_boosted and number == 2:
+            bench.watch.read("prober-0", messages.Boosted(crossings_of(bench.site, boost)), bench.now)
+        ordered += bench.watch.dispatcher.orders([], bench.now).streams["first"].tolist()
+    assert (bench.number[TOR] in ordered) != is_boosted

@@ -194,3 +194,9 @@ def test_in_a_large_fleet_follow_up_takes_the_time_in_hand_and_gives_it_back_bef
     assert all(share == LEAST_FOLLOW_UP or pace == 0.96 for share, pace in steps) and steps[-1][1] < 0.9
     steps = [pacer.review(0.0, load=0.9) or (pacer.follow_up_share, pacer.pace) for _ in range(40)]
     assert all(share == LEAST_FOLLOW_UP or pace == 0.96 for share, pace in steps) and steps[-1][0] == MOST_FOLLOW_UP
+
+
+def test_on_a_full_machine_a_busy_prober_is_soon_back_once_it_is_no_longer_held_up():
+    pacer = BusyPacer(lean_pace=0.96)
+    assert paces_with_room_for(pacer, 0.25, 40)[-1] < 0.3
+    assert paces_with_room_for(pacer, 2, 16)[-1] >= 0.92

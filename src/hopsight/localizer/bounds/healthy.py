@@ -287,6 +287,10 @@ class LossBounds:
         """By switch, class and test: the odds from unmarked probes that will leave the window in the next second."""
         return self._unmarked_odds(self._periods - 1 - NEWEST)
 
+    def newest(self) -> np.ndarray:
+        """The same from the last second. They are positive where a loss has not had its boost yet."""
+        return self._unmarked_odds(NEWEST)
+
     def is_disputed(self, odds: np.ndarray, clean: np.ndarray) -> np.ndarray:
         """For each switch: whether one kind of probe speaks for the promised loss, and the other is in no position to
         overrule it, though it may pass."""

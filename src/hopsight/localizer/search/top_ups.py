@@ -7,7 +7,7 @@ baseline's, spread as evenly, which count in the same test, with their losses: i
 
 import numpy as np
 
-from hopsight.localizer.bounds.healthy import LossBounds, best_of
+from hopsight.localizer.bounds.healthy import TOR_TESTS, LossBounds, best_of
 from hopsight.localizer.bounds.loss_limit import LOSS_COST
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.mirrors import LOSSY_SHARE
@@ -15,6 +15,7 @@ from hopsight.localizer.evidence.policers import LOOPBACKS, REPLIES
 from hopsight.localizer.tuning import RECENT_S
 from hopsight.plan.rounds import BOOST, RACKS, SEGMENT, SWITCHES, segment
 from hopsight.plan.site import Site
+from hopsight.topology.graph import BOUNCE
 
 MARGIN = 1.0  # derived: in odds, about what two periods' probes earn; a test with a new loss must do without those
 MOST_SHARE = 0.2  # measured: of the baseline's large probes to racks (journal/earned-healthy.md)
@@ -22,6 +23,7 @@ LEAST_TELLING = 0.75  # chosen: of a rack's probes, the share whose loss must be
 # Derived: so many tests have had no boost, even with a fault at a border. The median one has, and by its measure all
 # the rest would be topped up just when probes are shortest (journal/full-machine.md).
 UNBOOSTED_SHARE = 0.25
+LOOPED = TOR_TESTS.index(BOUNCE)
 KINDS = np.array(
     [
         segment(kind, 0, 0, purpose=BOOST, marked=False, large=True, visits=visits)
@@ -57,9 +59,11 @@ class TopUps:
         odds, clean = (each[:, self._tors] for each in self._bounds.odds(is_whole=True))
         is_own, expiring = self._site.scope.owned[self._tors], self._bounds.expiring()[self._tors]
         odds[0] += np.median(expiring[is_own], axis=0) - expiring
-        usual = np.quantile(-_by_kind(clean[0, is_own]), UNBOOSTED_SHARE, axis=(1, 2), keepdims=True)
+        if self._site.batching > 1:  # a lost loopback's boost is on its way, and a large fleet cannot afford both
+            odds[0, ..., LOOPED] -= LOSS_COST * (self._bounds.newest()[self._tors, :, LOOPED] > 0)
         odds, bar = _by_kind(best_of(odds)), self._bounds.limit.clean
         ripe = min((now - self._bounds.started_at) / self._bounds.window_s, 1)
+        usual = np.reshape([_usual(each, bar * (ripe == 1)) for each in -_by_kind(clean[0, is_own])], (-1, 1, 1))
         needed = np.minimum(bar * (2 * ripe - 1) + MARGIN, usual - MARGIN / 2) * (usual > bar * ripe)
         self._note_covered(is_possible := are_possible(self._evidence))
         wanted = np.flatnonzero((-needed < odds) & (odds < 0) & is_possible[..., None])
@@ -76,6 +80,14 @@ class TopUps:
         is_covered[self._tors] = is_possible[0]
         is_covered &= evidence.is_below_closed | (evidence.can_loop & np.isinf(evidence.policers.limits[LOOPBACKS]))
         is_covered &= evidence.mirrors.shares.max(axis=(1, 2)) < LOSSY_SHARE
+
+
+def _usual(sent: np.ndarray, bar: float) -> np.floating:
+    """What the baseline gives a test, in odds. Racks that a hurried prober has thinned are left out, if others pass."""
+    usual = np.quantile(sent, UNBOOSTED_SHARE)
+    if usual < bar and np.mean(sent > bar) > UNBOOSTED_SHARE:
+        return np.quantile(sent[sent > bar], UNBOOSTED_SHARE)
+    return usual
 
 
 def are_possible(evidence: Evidence) -> np.ndarray:
@@ -98,4 +110,4 @@ def streams_for(site: Site, tests: np.ndarray, rates: np.ndarray) -> np.ndarray:
 
 def _by_kind(tests: np.ndarray) -> np.ndarray:
     """From odds by rack, class and test to those by kind, rack and class."""
-    return np.stack([np.maximum(tests[..., 0], tests[..., 1]), tests[..., 2]])
+    return np.stack([np.maximum(tests[..., 0], tests[..., 1]), tests[..., LOOPED]])
