@@ -56,6 +56,9 @@ class Director:
         self._network = Network(scenario, fabric, config.probing.marks, time.monotonic(), each * len(probers))
         for elsewhere in set(scenario.cluster.names()) - {*config.probers, *config.analyzers}:
             self._network.set_cut(elsewhere, True)
+        for index, event in enumerate(scenario.events):
+            if event.at == 0 and not isinstance(event, ProcessFailure | ProbingRule):
+                self._network.events.prepare(index, event)
         self._network.steer(config.analyzers)
         receivers = len(nearby_analyzers(config) or config.analyzers)
         self._network.copy_gap_s = COPY_GAP_S * max(1, receivers / 3)  # each one's trains are shorter

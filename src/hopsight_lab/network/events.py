@@ -1,6 +1,8 @@
 """Events beginning and ending: each becomes a row of the event table, and marks the nodes and links it touches."""
 
+from collections import Counter, defaultdict
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -16,14 +18,22 @@ from hopsight_lab.scenario.schema import Garbage, LabEvent, Scenario
 SHUTTING = ("host_off", "link_down", "switch_off")  # of two on one link, the later in this list is named as the cause
 
 
+class _Place(NamedTuple):
+    """What an event touches, whatever else is under way."""
+
+    seed: int
+    nodes: np.ndarray
+    links: np.ndarray
+    node_of_link: np.ndarray  # for each congested link, its switch's position in `nodes`
+    traits: list[tuple[int, np.ndarray]]  # each with the switches that it gives it to
+
+
 @dataclass
 class _Footprint:
     kind: str
-    nodes: np.ndarray
+    place: _Place
     slots: np.ndarray  # for each of the nodes; empty for an event that only shuts links
-    links: np.ndarray
     link_bits: np.ndarray  # for each of the links, the bit of its switch's slot; empty unless it is congested
-    traits: list[tuple[int, np.ndarray]]  # each with the switches that it gives it to
 
 
 class Events:
@@ -37,16 +47,25 @@ class Events:
         nics, self._is_to_host = len(fabric) + np.arange(len(fabric.nic_switch)), np.zeros(len(fabric.port_peer), bool)
         self._is_to_host[link_rows(self._tables.nodes, self._tables.listed, fabric.nic_switch, nics)] = True
         self._footprints: dict[int, _Footprint] = {}
+        self._prepared: dict[int, _Place] = {}
+        self._shutting = defaultdict[int, list[int]](list)  # for each link, the events under way that shut it
+        self._kinds: Counter[str] = Counter()  # of those under way
+        self._givers: dict[int, np.ndarray] = {}  # for each trait and switch, how many events give it
+
+    def prepare(self, index: int, event: LabEvent) -> None:
+        """Makes a later `begin` quick. Finding every rack's ports takes a second at a million hosts."""
+        if not isinstance(event, Garbage | PlannedWork):
+            self._prepared[index] = self._place_of(index, event)
 
     def begin(self, index: int, event: LabEvent, now: float) -> None:
         if index in self.active or index >= len(self._tables.events):
             raise BadInput(f"event {index}: it has already begun, or this lab has had too many")
         if not isinstance(event, Garbage | PlannedWork):
-            chance, row = np.random.default_rng([self._seed, index]), self._tables.events[index]
-            row["started_at"], row["seed"] = now, chance.integers(1 << 62)
+            place, row = self._prepared.pop(index, None) or self._place_of(index, event), self._tables.events[index]
+            row["started_at"], row["seed"] = now, place.seed
             for name, value in row_of(event, self.targets).items():
                 row[name] = value
-            self._attach(index, event.kind, *self.targets.of(event, chance))
+            self._attach(index, event.kind, place)
         self.active[index] = event
         self._add_up_garbage()
 
@@ -55,10 +74,10 @@ class Events:
             raise BadInput(f"event {index}: it is not under way")
         if gone := self._footprints.pop(index, None):
             if len(gone.link_bits):
-                self._tables.links["congested"][gone.links] &= ~gone.link_bits
+                self._tables.links["congested"][gone.place.links] &= ~gone.link_bits
             if len(gone.slots):
-                self._tables.nodes["events"][gone.nodes] &= ~(1 << gone.slots).astype(np.uint16)
-            self._refresh(gone)
+                self._tables.nodes["events"][gone.place.nodes] &= ~(1 << gone.slots).astype(np.uint16)
+            self._refresh(index, gone, -1)
         self._add_up_garbage()
 
     def matched(self, index: int) -> int:
@@ -72,16 +91,21 @@ class Events:
     def _add_up_garbage(self) -> None:
         self.garbage_per_second[0] = sum(e.per_second for e in self.active.values() if isinstance(e, Garbage))
 
-    def _attach(self, index: int, kind: str, nodes: np.ndarray, links: np.ndarray) -> None:
-        slots = np.zeros(0, np.int64) if kind in SHUTTING else self._take_slots(index, nodes)
-        owners, link_bits = self.targets.owners(links), np.zeros(0, np.uint16)
-        if kind == "congestion":
-            link_bits = (1 << slots[np.searchsorted(nodes, owners)]).astype(np.uint16)
-            self._tables.links["congested"][links] |= link_bits
+    def _place_of(self, index: int, event: LabEvent) -> _Place:
+        seed = int((chance := np.random.default_rng([self._seed, index])).integers(1 << 62))
+        nodes, links = self.targets.of(event, chance)
+        owners = self.targets.owners(links)
         traits = [(t.PORT_EVENTS, distinct(owners)), (t.LINK_EVENTS, distinct(owners[~self._is_to_host[links]]))]
-        traits += [(TRAITS[kind], nodes)] if kind in TRAITS else []
-        self._footprints[index] = _Footprint(kind, nodes, slots, links, link_bits, traits)
-        self._refresh(self._footprints[index])
+        traits += [(TRAITS[event.kind], nodes)] if event.kind in TRAITS else []
+        return _Place(seed, nodes, links, np.searchsorted(nodes, owners if event.kind == "congestion" else []), traits)
+
+    def _attach(self, index: int, kind: str, place: _Place) -> None:
+        slots = np.zeros(0, np.int64) if kind in SHUTTING else self._take_slots(index, place.nodes)
+        link_bits = (1 << slots[place.node_of_link]).astype(np.uint16)
+        if kind == "congestion":
+            self._tables.links["congested"][place.links] |= link_bits
+        self._footprints[index] = _Footprint(kind, place, slots, link_bits)
+        self._refresh(index, self._footprints[index], 1)
 
     def _take_slots(self, index: int, nodes: np.ndarray) -> np.ndarray:
         """The slot is filled before its bit is set, so a worker never reads half of the change."""
@@ -95,25 +119,33 @@ class Events:
         self._tables.nodes["events"][nodes] = taken | 1 << slots
         return slots
 
-    def _refresh(self, changed: _Footprint) -> None:
-        """Works out again what several events may have in common: a link stays shut until the last has ended."""
-        tables, under_way = self._tables, self._footprints
+    def _refresh(self, index: int, changed: _Footprint, step: int) -> None:
+        """Works out again what several events may have in common. `step` is 1 as one begins, and -1 as it ends."""
+        tables, place = self._tables, changed.place
+        self._kinds[changed.kind] += step
         if changed.kind in SHUTTING:
-            shut_by = np.zeros(len(tables.links), np.uint16)
-            for kind in SHUTTING:
-                for index in (index for index, each in under_way.items() if each.kind == kind):
-                    shut_by[under_way[index].links] = index + 1
-            tables.links["shut_by"][changed.links] = shut_by[changed.links]
-            tables.settings["shut_events"] = sum(each.kind in SHUTTING[1:] for each in under_way.values())
+            tables.links["shut_by"][place.links] = [self._shut_by(link, index, step) for link in place.links.tolist()]
+            tables.settings["shut_events"] = sum(self._kinds[kind] for kind in SHUTTING[1:])
         elif changed.kind.startswith("host"):
-            tables.links["host_trouble"][changed.links] = tables.nodes["events"][changed.nodes] > 0
-        if len(changed.links):
-            octets = distinct(changed.links // 8)
+            tables.links["host_trouble"][place.links] = tables.nodes["events"][place.nodes] > 0
+        if len(place.links):
+            octets = distinct(place.links // 8)
             links = tables.links.take(rows := 8 * octets[:, None] + np.arange(8), mode="clip")
             is_eventful = (links["shut_by"] | links["congested"] > 0) | links["host_trouble"]
             tables.eventful[octets] = np.packbits(is_eventful & (rows < len(tables.links)), bitorder="little")
-        traits = np.zeros(int(tables.settings["first_nic"][0]), np.uint16)
-        for trait, switches in (pair for each in under_way.values() for pair in each.traits):
-            traits[switches] |= trait
-        tables.nodes["traits"][: len(traits)] = traits
-        tables.settings["has_in_band_copies"] = (traits & t.COPIES_IN_BAND).any()
+        for trait, switches in place.traits:
+            if trait not in self._givers:
+                self._givers[trait] = np.zeros(int(tables.settings["first_nic"][0]), np.int32)
+            self._givers[trait][switches] += step
+        switches = np.concatenate([switches for _, switches in place.traits])
+        given = [trait * (givers[switches] > 0) for trait, givers in self._givers.items()]
+        tables.nodes["traits"][switches] = np.bitwise_or.reduce(given)
+        in_band = (givers for trait, givers in self._givers.items() if trait & t.COPIES_IN_BAND)
+        tables.settings["has_in_band_copies"] = any(givers.any() for givers in in_band)
+
+    def _shut_by(self, link: int, index: int, step: int) -> int:
+        """One more than the index of the event to be named, or 0. A link stays shut until the last has ended."""
+        events = self._shutting[link]
+        events.append(index) if step > 0 else events.remove(index)
+        events = [each for each in events[::-1] if each in self._footprints]
+        return 1 + max(events, key=lambda each: SHUTTING.index(self._footprints[each].kind), default=-1)
