@@ -58,3 +58,12 @@ def test_a_link_between_two_cells_gets_one_alert():
 def test_what_a_leaf_drops_is_not_put_on_its_last_live_spine():
     record = run(ABOVE["dead"] | {"switch": SPINE}, LOSSY_LEAF, seed=6800002, duration=5)
     assert SPINE in (named := {alert.switch for alert in record.firing}) and named <= {SPINE, "leaf-3-0"}
+
+
+def test_the_borders_are_healthy_beside_shut_links_that_their_own_cell_does_not_have():
+    """Loopbacks go on testing those links, and are last seen as they come from a border into the spine."""
+    links = [(f"leaf-{pod}-{plane}", f"spine-{plane}-{pod % 2}") for pod in (1, 2) for plane in (0, 1)]
+    shut = [{"kind": "link_down", "at": 0, "switch": leaf, "peer": spine} for leaf, spine in links]
+    fields = {"duration": 13, "fabric": FABRIC, "cluster": {"analyzers": 1}, "probing": {"cell_size": 8}}
+    record = Simulation(Scenario.model_validate(fields | {"events": shut})).run(until=13)
+    assert [sorted(reading.not_healthy) for reading in record.coverage[-2:]] == [[], []]

@@ -6,11 +6,11 @@ import math
 import numpy as np
 
 from hopsight.base.jit import kernel
-from hopsight.cluster.messages import SILENT_HOST, UNMARKED
+from hopsight.cluster.messages import SCATTERED, SILENT_HOST, TAIL, UNMARKED
 from hopsight.localizer.bounds.healthy import PERIODS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
-from hopsight.localizer.evidence.losses import HOST, NEGLIGIBLE, SHORT_ROW, LossLog, shortened
+from hopsight.localizer.evidence.losses import HOST, NEGLIGIBLE, SHORT_ROW, LossLog, last_hops, next_hops, shortened
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES
 from hopsight.localizer.inference.policed import may_be_policed_further_on, may_be_policers
 from hopsight.localizer.tuning import (
@@ -46,6 +46,10 @@ class LossyLinks:
         if any(self._evidence.site.rates.bundled):
             is_placed |= rows["path"]["weights"][..., HOST].max(axis=1, initial=0) < NEGLIGIBLE * WIDE_MARGIN
         is_placed &= rows["loss"]["flags"] & (UNMARKED | SILENT_HOST) == 0
+        if folding := self._evidence.site.scope.folding:  # a stand-in's link may be shut, and only its own cell knows
+            ends = np.array([last_hops(rows)["node"], next_hops(rows)["node"]])
+            is_foreign = folding.is_stand_in[ends].any(axis=0) & ~folding.owned[ends].any(axis=0)
+            is_placed &= ~is_foreign | (rows["loss"]["flags"] & (SCATTERED | TAIL) != 0) | (rows["loss"]["nic"] >= 0)
         self._log.add(shortened(rows, is_placed & (rows["explained"] < LOUD)))
 
     def review(self, now: float) -> None:
