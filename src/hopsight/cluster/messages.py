@@ -196,6 +196,7 @@ class MirrorHealth(NamedTuple):
     moved: list[tuple[int, int]]  # NICs whose copies come from another ToR than the topology's, and that ToR
     counters: dict[str, float]
     unnumbered: np.ndarray = np.zeros(0, np.uint32)  # see analyzer/numbering.py
+    held_up: np.ndarray = np.zeros(0, np.uint32)  # if it was behind or overflowed: its capture's switches, by address
 
 
 class UpperCounts(NamedTuple):

@@ -11,6 +11,7 @@ from hopsight.localizer.evidence.policers import COPIES
 from hopsight.localizer.tuning import LEAST_COPIES, SILENT_S, WINDOW_S
 
 BEHIND_S = 0.6  # derived: half of what a look waits for a capture. Until then no copy seems lost (journal/rounds.md)
+MANY_CAPTURES = 10  # derived: with more for each that is swamped, most probes have no copy in any of those
 
 
 class MirrorHealth:
@@ -20,6 +21,7 @@ class MirrorHealth:
         self._evidence, self._started_at = evidence, now
         self._swamped_until: dict[str, float] = {}
         self._overflows: dict[str, float] = {}
+        self._captured: dict[str, np.ndarray] = {}  # for each analyzer, the addresses of those switches that it held up
         self._silent_at, self._lossy_at, self._relapsed_at, self._held_until = np.full(
             (4, evidence.site.nodes), -np.inf
         )
@@ -29,14 +31,19 @@ class MirrorHealth:
         overflows = health.counters.get("copies_overflowed", 0)
         is_behind = health.counters.get("capture_behind_seconds", 0) > BEHIND_S
         if is_behind or overflows > self._overflows.get(analyzer, math.inf):
+            before = self._captured[analyzer] if now < self._swamped_until.get(analyzer, now) else health.held_up
+            self._captured[analyzer] = np.union1d(before, health.held_up)
             self._swamped_until[analyzer] = now + WINDOW_S  # its next report may be long in coming
         elif analyzer in self._swamped_until:
             self._swamped_until[analyzer] = min(self._swamped_until[analyzer], now + SILENT_S)
         self._overflows[analyzer] = overflows
 
-    def are_swamped(self, now: float) -> bool:
-        """Whether any analyzer's capture is behind or overflowing. Every mirror may then be missing copies."""
-        return now < max(self._swamped_until.values(), default=now)
+    def swamped(self, now: float) -> np.ndarray:
+        """The switches whose capture is behind or overflowing; and all of them, unless such captures are few."""
+        behind = [self._captured[analyzer] for analyzer, until in self._swamped_until.items() if now < until]
+        if not behind or len(self._overflows) <= MANY_CAPTURES * len(behind) or not all(map(len, behind)):
+            return np.arange(len(self._was_lossy) * bool(behind))
+        return np.flatnonzero(np.isin(self._evidence.site.fabric.address, np.concatenate(behind)))
 
     def silent(self, now: float) -> np.ndarray:
         """Those that send no copies, or have only just begun to again."""

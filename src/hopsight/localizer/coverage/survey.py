@@ -91,12 +91,12 @@ class Surveyor:
         self._alerted = alerted
         odds[0, self._with_unreached_chips(avoided.spared)] = np.inf
         causes = self._causes(odds, clean, maintenance, avoided, now)
-        (may_be_lossy, is_lossy), are_swamped = self._mirrors.lossy(now), self._mirrors.are_swamped(now)
+        (may_be_lossy, is_lossy), swamped = self._mirrors.lossy(now), self._mirrors.swamped(now)
         is_silent, unreachable = self._mirrors.silent(now), self._unreachable.review(self.notices.dark_pods(now), now)
 
         def reasons_if(is_lossy: np.ndarray, is_probed: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
             unseen: Causes = [
-                (Reason.mirror_lossy, is_lossy | are_swamped),
+                (Reason.mirror_lossy, np.union1d(np.flatnonzero(is_lossy), swamped)),
                 (Reason.mirror_silent, is_silent),
                 (Reason.not_probed, ~is_probed),
                 (Reason.no_mirror_session, np.flatnonzero(site.fabric.erspan == 0)),
@@ -106,7 +106,7 @@ class Surveyor:
 
         is_probed = evidence.baselines.is_probed
         reasons, _ = reasons_if(may_be_lossy, is_probed)
-        self.watched = choose_watches(evidence, self._bounds, odds, clean, reasons, are_swamped, now)
+        self.watched = choose_watches(evidence, self._bounds, odds, clean, reasons, bool(len(swamped)), now)
         reasons, own_reasons = reasons_if(is_lossy, is_probed)
         self._upper_hosts.lay_over(reasons, now)
         notices, port_floors = self.notices.of(reasons, self.blindness(now), now)

@@ -34,7 +34,7 @@ def choose_watches(
     usual = min(float(np.median(odds[0] - clean[0])), HEALTHY_ODDS / 3)
     is_slipping = odds[0] > np.maximum(near - usual, clean[0] + HEALTHY_ODDS * 2 / 3 - 3 * usual)
     is_wanted = ((odds[0] > -needed) | is_slipping) & (best > ample)
-    if not are_swamped:  # then every mirror seems lossy, and more copies would keep it so
+    if not are_swamped:  # then mirrors seem lossy, and more copies would keep them so
         is_wanted |= (reasons == Reason.mirror_lossy)[:, None, None]
     # Beside a loud fault unmarked probes earn little, and what they earned before will soon be out of date.
     if (evidence.known.faults["rate"][:first_tor] > LOUD).any():
