@@ -4,14 +4,15 @@ import json
 import shutil
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
+from itertools import chain
 from pathlib import Path
 from typing import Any, Literal
 
-import pyarrow as pa
 import pyarrow.parquet as pq
 import yaml
 
 from hopsight.base.inputs import BadInput, Strict, read_model
+from hopsight.topology.fabric import Fabric
 from hopsight.topology.load import build_fabric
 from hopsight_lab.drill.runner import copies_received
 from hopsight_lab.fleet.clients import READINGS
@@ -48,11 +49,19 @@ def gather(plan: FleetPlan, found_in: Path, outages: list[Outage], out: Path) ->
         shutil.copytree(path.with_name(files.LOGS), out / files.LOGS, dirs_exist_ok=True)
     wires = [path.with_name(PACKED_WIRE) for path, part in zip(paths, parts, strict=True) if part.recording]
     fabric = build_fabric(topology_of(plan.scenario))
-    pq.write_table(pa.concat_tables(unpack(wire.read_bytes(), fabric) for wire in wires), out / files.WIRE)
+    _write_wire(wires, fabric, out / files.WIRE)
     _write_events(plan, parts, outages, out)
     (out / files.RUN).write_text(_run(parts, out).model_dump_json(indent=2))
     (out / MACHINES).write_text("".join(part.model_dump_json(exclude={"events"}) + "\n" for part in parts))
     return parts
+
+
+def _write_wire(packed: list[Path], fabric: Fabric, path: Path) -> None:
+    """One machine's rows at a time, since a million NICs leave hundreds of millions."""
+    tables = (unpack(each.read_bytes(), fabric) for each in packed)
+    with pq.ParquetWriter(path, (first := next(tables)).schema) as writer:
+        for table in chain([first], tables):
+            writer.write_table(table)
 
 
 def _write_events(plan: FleetPlan, parts: list[Part], outages: list[Outage], out: Path) -> None:
