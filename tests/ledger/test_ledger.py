@@ -179,3 +179,13 @@ def test_a_page_of_a_sample_ends_once_many_lost_probes_have_been_decoded(stores,
     page = history.outcomes(start, Selection(sample=4999))
     assert (page.cursor, page.more) == (start + 3, True)
     assert stores.feed(start, history)[0] == batches
+
+
+def test_a_page_that_is_slow_to_make_ends_before_its_client_gives_up(stores, monkeypatch) -> None:
+    monkeypatch.setattr("hopsight.ledger.history.SLOW_PAGE_EXCEPTIONS", 2)
+    monkeypatch.setattr("hopsight.ledger.history.PAGE_S", 0)
+    history = stores.history()
+    start, batches = history.outcomes_end(), stores.seal_batches(8)
+    page = history.outcomes(start, Selection(sample=4999))
+    assert (page.cursor, page.more) == (start + 2, True)
+    assert stores.feed(start, history)[0] == batches

@@ -40,6 +40,7 @@ THREAD_SWITCH_S = 0.001  # a notification takes the interpreter back from busy r
 UNREAD_MS = 30_000  # the kernel drops a connection whose reader takes nothing for this long
 UNSENT_IN_KERNEL_BYTES = 128 << 10  # with megabytes there, a slow reader would seem to stall for seconds
 LISTEN_BACKLOG = 4096
+YOUNG_OBJECTS = 100_000  # chosen: more than a large fleet's views have, so most are freed before any collection
 
 
 class _Server(uvicorn.Server):
@@ -102,6 +103,7 @@ def run(config: Config, name: str) -> None:
         app = served(with_console(with_topology(with_probing(with_repair(create_app(node))))), node)
         app = ClusterRoutes(app, config, {relay.FOLDER: Relay(config).pass_on, FOLDER: stand_in.serve})
         gc.freeze()  # or every full collection would walk the topology, and hold up an alert meanwhile
+        gc.set_threshold(YOUNG_OBJECTS)
         settings = uvicorn.Config(
             app,
             host=host,

@@ -37,6 +37,8 @@ PAGE_ROWS = 2_000_000
 PAGE_SEALS = 1024
 # Chosen: a sample has few rows, but each seal is decoded whole, and a client waits a second (journal/million.md).
 PAGE_EXCEPTIONS = 3_000_000
+# Chosen: on a busy node, a page with so many ends after so long. One that its client gave up on is made in vain.
+SLOW_PAGE_EXCEPTIONS, PAGE_S = 300_000, 0.4
 CACHED_FILES = 2  # a feed that catches up reads one file over several pages
 EVERYTHING = Selection()
 NO_ALERTS = AlertState()
@@ -209,14 +211,15 @@ class History:
 
     def _page(self, cursor: int, order: Order, selection: Selection) -> OutcomePage:
         read = self._archived if cursor < order.trimmed else self._recent
-        seals, rows, exceptions = [], 0, 0
+        seals, rows, exceptions, began_at = [], 0, 0, time.monotonic()
         for position, seal in read(cursor, order, selection):
             cursor = position
             if seal is not None:
                 seals.append(seal)
                 rows += selection.most_rows(seal)
                 exceptions += len(seal.exceptions)
-            if rows >= PAGE_ROWS or len(seals) >= PAGE_SEALS or exceptions >= PAGE_EXCEPTIONS:
+            most = SLOW_PAGE_EXCEPTIONS if time.monotonic() > began_at + PAGE_S else PAGE_EXCEPTIONS
+            if rows >= PAGE_ROWS or len(seals) >= PAGE_SEALS or exceptions >= most:
                 break
         return OutcomePage(selection.table(seals), cursor, cursor < order.last)
 

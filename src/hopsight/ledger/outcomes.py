@@ -59,12 +59,16 @@ def outcome_of(seal: Seal, probe_id: int) -> Outcome:
 def _sampled(seal: Seal, sample: int) -> tuple[np.ndarray, ...]:
     """Works on the sampled probes and the exceptions, never on the rest."""
     first = -seal.intent.batch % sample
-    probe_ids = np.arange(first, seal.intent.count, sample, dtype=np.uint64) + np.uint64(seal.intent.batch)
-    outcomes = np.full(len(probe_ids), seal.usual, np.uint8)
-    rows, remainders = np.divmod(seal.exceptions, np.uint32(sample))
-    in_sample = remainders == first
-    outcomes[rows[in_sample]] = seal.outcomes[in_sample]
-    return probe_ids, outcomes
+    indexes = np.arange(first, seal.intent.count, sample, dtype=np.uint32)
+    outcomes = np.full(len(indexes), seal.usual, np.uint8)
+    if len(indexes) < len(seal.exceptions):  # after each pass over those, a thread waits its turn at the interpreter
+        nearest = seal.exceptions.searchsorted(indexes).clip(max=len(seal.exceptions) - 1)
+        outcomes = np.where(seal.exceptions[nearest] == indexes, seal.outcomes[nearest], outcomes)
+    else:
+        rows, remainders = np.divmod(seal.exceptions, np.uint32(sample))
+        in_sample = remainders == first
+        outcomes[rows[in_sample]] = seal.outcomes[in_sample]
+    return indexes + np.uint64(seal.intent.batch), outcomes
 
 
 def _runs(seal: Seal) -> tuple[np.ndarray, ...]:
