@@ -11,6 +11,10 @@ the shuffle among analyzers, heartbeats, or the evidence that the nine cells abo
 A prober sends at most 5 million probes a second, and with its analyzer, two localizers and its share of the lab it takes five to six cores. So the smallest
 cluster has 40 edges of 8 cores, a machine for the stores and one for the API.
 
+**The second question,** after probers became cheaper and the mends below: does `million` pass with the 49 probers that `hopsight plan` asks for, with one machine lost at peak?
+And what does a probe cost there, beside `larkfield-production` on the same machines? The simulator takes 165 s and 32 GB for each second of it, and counts no message's cost.
+The smallest cluster has an edge of 8 cores for each prober, three machines for the stores, one for the API and one to judge on.
+
 ## The runs
 
 Virtual machines (AMD EPYC), joined by tunnels that use their cores. Probes and copies went by shared rings. Their hosts withheld 0 to 50% of their time, a few of them over 20% in every run,
