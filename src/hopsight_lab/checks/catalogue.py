@@ -52,6 +52,7 @@ PROMISES: dict[str, tuple[Check, ...]] = {
         precision.alert_details_true,
         precision.no_fault_hidden,
         precision.listed_links_true,
+        precision.unlocated_loss_true,
     ),
     "3. host overload raises no switch alert": (hosts.no_host_alerts,),
     "4. loss is alerted in time, and the unwatched is not healthy": (

@@ -1,8 +1,10 @@
 """Promise 2, in detail: an alert soon narrows to the faulty part, and gives about the right rate."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
+from itertools import pairwise
+from typing import Any
 
 from hopsight.plan.classes import parts_of
 from hopsight_lab.checks.downtime import Downtime
@@ -10,7 +12,7 @@ from hopsight_lab.checks.limits import NARROW_S, RECOVERY_S, RESOLVE_S
 from hopsight_lab.checks.matching import names, tells
 from hopsight_lab.checks.reach import way_over_link
 from hopsight_lab.network.clos import topology_of
-from hopsight_lab.record.record import Alert, Fault, Record
+from hopsight_lab.record.record import Alert, Episode, Fault, Record
 from hopsight_lab.scenario.schema import SwitchFault
 
 RATE_FACTOR = 4
@@ -75,6 +77,23 @@ def listed_links_true(record: Record) -> Iterator[str]:
         lately = (fault for fault in record.faults if fault.start <= part.seen_at <= resolved_by(fault.end, RESOLVE_S))
         if not any(names(part, fault) and fault.spec.peer in (part.switch, part.peer) for fault in lately):
             yield f"{part} is listed as a part, and that link has no fault"
+
+
+def unlocated_loss_true(record: Record) -> Iterator[str]:
+    """An alert says that other packets are lost at or next to its switch only for a recent event there, which is not
+    at a link or chip that it names."""
+    for history in record.history.values():
+        for before, alert in pairwise(history):
+            if alert.has_unlocated_loss and not before.has_unlocated_loss:
+                near, parts = record.layout.around({alert.switch}), alert.parts or [alert]
+                lately = (it for it in record.episodes if it.start < alert.seen_at < it.end + 2 * NARROW_S)
+                if all(_is_named_by(record, parts, it) for it in lately if it.switches & near):
+                    yield f"{alert} says that other packets are lost there, and no event loses any"
+
+
+def _is_named_by(record: Record, parts: Sequence[Alert], event: Episode[Any]) -> bool:
+    spec = event.spec
+    return isinstance(spec, SwitchFault) and any(names(it, event) and not wrong_part(record, it, spec) for it in parts)
 
 
 def judged_for_precision(record: Record) -> Iterator[tuple[Fault, list[Alert]]]:

@@ -120,6 +120,7 @@ class Alert:
     suspects: Sequence[str] = ()
     interface: str | None = None
     grew: str | None = None
+    has_unlocated_loss: bool = False
     written_at: float = math.inf  # where a reader noted it
 
     @classmethod

@@ -41,6 +41,7 @@ OF_STATEMENTS: list[Check] = [
     precision.alert_details_true,
     precision.alert_kinds_true,
     precision.listed_links_true,
+    precision.unlocated_loss_true,
     precision.no_fault_hidden,
     paging.growth_true,
     notices.notices_true,

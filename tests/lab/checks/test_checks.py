@@ -202,6 +202,11 @@ def list_ports(record: Record, bad: tuple[int, int], listed: tuple[int, ...]) ->
     tell(record, peer=parts[0].peer, parts=parts)
 
 
+def add_unlocated_loss(record: Record) -> None:
+    record.episodes[1:] = []
+    record.alerts.insert(2, replace(record.alerts[0], state="updated", seen_at=12, has_unlocated_loss=True))
+
+
 def complaints(record: Record, check: str) -> list[str]:
     return list(CHECKS[check](record))
 
@@ -361,6 +366,7 @@ BREAKAGES: list[tuple[str, str, Callable[[Record], object]]] = [
     ("alert_details_true", "on the way across", lambda r: tell(r, direction="across")),
     ("no_fault_hidden", "does not name the link, and so hides", lambda r: list_ports(r, bad=(3, 4), listed=(3, 5))),
     ("listed_links_true", "that link has no fault", lambda r: list_ports(r, bad=(3, 4), listed=(3, 4, 5))),
+    ("unlocated_loss_true", "no event loses any", add_unlocated_loss),
     ("no_fault_hidden", "puts it on one link, and so hides", lambda r: hide_behind_port(r, peer="host-0-1-3")),
     ("link_alerted_once", "is a second alert", fire_from_far_end),
     ("no_update_storms", "6 updates", lambda r: storm(r, range(10, 16))),
