@@ -12,7 +12,7 @@ from threading import Event
 
 import yaml
 
-from hopsight_lab.audit import chores, promises, strangers
+from hopsight_lab.audit import chores, promises, questions, strangers
 from hopsight_lab.audit.api import Api
 from hopsight_lab.audit.clients import Clients
 from hopsight_lab.audit.receivers import Receivers
@@ -49,7 +49,7 @@ def carry_out(run: Run, folder: Path, cores: str | None) -> int:
 
 
 def do_chore(api: Api, clients: Clients, chore: dict) -> None:
-    started_at, do = time.time(), getattr(chores, chore["do"], None) or getattr(strangers, chore["do"])
+    started_at, do = time.time(), (vars(chores) | vars(questions) | vars(strangers))[chore["do"]]
     seen = do(clients.site, api, chore)
     clients.note("chores", **chore, **seen, started_at=started_at, ended_at=time.time())
 

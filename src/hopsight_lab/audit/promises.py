@@ -6,18 +6,20 @@ from dataclasses import dataclass
 from hopsight_lab.audit.checks import (
     Findings,
     alerts,
+    answers,
     deliveries,
     going_back,
     health,
     operations,
     order,
     outcomes,
+    queues,
     reasons,
     shared,
+    without_stores,
 )
 from hopsight_lab.audit.record import Record
 
-LAST_PROMISE = 50
 SHOWN = 6  # findings for each check
 
 Checks = dict[Callable[[Record], Findings], list[int]]
@@ -90,6 +92,17 @@ WITH_NOTHING_LOST: Checks = {
     reasons.health_is_earned_after_a_gap: [28],
     reasons.a_rack_in_trouble_gets_a_notice_and_is_not_healthy: [29],
     shared.routine_work_gets_its_notice_in_time: [29],
+    queues.each_switch_has_one_ordered_queue: [34, 120],
+    queues.retry_after_and_410_are_heeded: [120],
+    queues.a_slow_receiver_gets_an_event_once: [120],
+    queues.each_incident_opens_once_and_closes: [35, 53, 115],
+    without_stores.a_fault_pages_in_time_without_the_stores: [115],
+    without_stores.nothing_is_confirmed_without_the_stores: [116],
+    without_stores.a_pause_without_the_stores_fails_and_stops_the_probes: [116],
+    without_stores.the_page_for_blindness_names_the_ledger: [119],
+    answers.a_label_stands_and_keeps_its_start_and_end: [73, 123],
+    answers.between_is_true_of_each_job: [72, 123],
+    answers.an_unsafe_drain_is_never_called_safe: [74],
 }
 AFTER_LOSSES: Checks = {
     going_back.only_what_no_disk_kept_is_lost: [3, 37],
@@ -133,8 +146,9 @@ def check(run: str, record: Record) -> list[Result]:
 
 
 def table(results: list[Result]) -> str:
-    lines = []
-    for promise in range(1, LAST_PROMISE + 1):
+    """Of the promises that some check stands for. The audit checks no others."""
+    lines, checks = [], ALWAYS | WITH_NOTHING_LOST | AFTER_LOSSES
+    for promise in sorted({promise for own in checks.values() for promise in own}):
         own = [result for result in results if promise in result.promises]
         broken = [f"{result.check} ({result.run}, {len(result.findings)})" for result in own if result.findings]
         verdict = "BROKEN" if broken else "held" if own else "not checked"

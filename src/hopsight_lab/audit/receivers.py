@@ -1,4 +1,4 @@
-"""Where alerts are sent: two webhooks, a real Alertmanager with its pager, and one of each that never answers."""
+"""Where alerts are sent: four webhooks, a real Alertmanager with its pager, and one of each that never answers."""
 
 import base64
 import json
@@ -12,7 +12,7 @@ from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from random import Random
-from threading import Thread
+from threading import Lock, Thread
 
 import httpx
 from standardwebhooks import Webhook, WebhookVerificationError
@@ -21,6 +21,9 @@ from hopsight_lab.audit.api import Api
 
 ROUTES = Path(__file__).parents[3] / "deploy/monitoring/alertmanager.yml"
 BUSY = 0.03  # the share of its requests that the webhook `steady` answers with 503
+MOODS_EVERY = 40  # of so many requests, `moody` asks for a wait at one, and is slow to answer another
+RETRY_AFTER_S, SLOW_S = 3, 6
+STUCK_EVERY, STUCK_S = 10, 30  # it crashes on the events of one switch in so many, for so long from the first
 
 
 def is_rejected(event: dict) -> bool:
@@ -35,10 +38,11 @@ class Receivers:
         self.note: Callable[..., None] = lambda *_, **__: None
         secret, self._chance = f"whsec_{base64.b64encode(secrets.token_bytes(32)).decode()}", Random(0)
         (folder / "webhook.secret").write_text(secret)
-        self._verifier = Webhook(secret)
+        self._verifier, self._lock = Webhook(secret), Lock()
+        self._moody_requests, self._stuck_until = 0, dict[str, float]()
         ours, deaf = self._serve(running), _url_of(running.enter_context(socket.create_server(("127.0.0.1", 0))))
         self._alertmanager = _start_alertmanager(folder, ours, running)
-        hooks = {"steady": f"{ours}/steady", "picky": f"{ours}/picky", "deaf": deaf}
+        hooks = {name: f"{ours}/{name}" for name in ("steady", "picky", "moody", "gone")} | {"deaf": deaf}
         self.notify = {
             "webhooks": {
                 name: {"url": url, "secret_file": str(folder / "webhook.secret")} for name, url in hooks.items()
@@ -62,6 +66,8 @@ class Receivers:
                     code = receive(self.path.strip("/"), {k.lower(): v for k, v in self.headers.items()}, body)
                     with suppress(OSError):
                         self.send_response(code)
+                        if code == 429:
+                            self.send_header("Retry-After", str(RETRY_AFTER_S))
                         self.send_header("Content-Length", "0")
                         self.end_headers()
 
@@ -77,16 +83,35 @@ class Receivers:
         message = json.loads(body)
         if "alerts" in message:
             for alert in message["alerts"]:
-                self.note("pages", receiver=name, status=alert["status"], **alert["labels"])
+                said = {"status": alert["status"], "annotations": alert["annotations"]}
+                self.note("pages", receiver=name, **said, **alert["labels"])
             return 200
         try:
             signed = bool(self._verifier.verify(body, headers))
         except WebhookVerificationError:
             signed = False
-        refused = is_rejected(message["data"]) if name == "picky" else self._chance.random() < BUSY
-        code = {"picky": 422, "steady": 503}[name] if refused else 200
-        self.note(f"webhook/{name}", id=headers.get("webhook-id"), signed=signed, code=code, **message)
+        with self._lock:
+            code, is_slow = self._answer(name, message["data"])
+            said = {"id": headers.get("webhook-id"), "signed": signed, "code": code, "is_slow": is_slow}
+            self.note(f"webhook/{name}", **said, **message)
+        time.sleep(SLOW_S * is_slow)
         return code
+
+    def _answer(self, name: str, event: dict) -> tuple[int, bool]:
+        """The status code, and whether it comes slowly."""
+        if name == "gone":
+            return 410, False
+        if name == "picky":
+            return 422 if is_rejected(event) else 200, False
+        if name == "steady":
+            return 503 if self._chance.random() < BUSY else 200, False
+        if switch := event.get("switch"):
+            is_stuck = len(self._stuck_until) % STUCK_EVERY == 1
+            if time.time() < self._stuck_until.setdefault(switch, time.time() + STUCK_S * is_stuck):
+                return 500, False
+        self._moody_requests += 1
+        turn = self._moody_requests % MOODS_EVERY
+        return 429 if turn == MOODS_EVERY // 4 else 200, turn == 3 * MOODS_EVERY // 4
 
 
 def _start_alertmanager(folder: Path, pager: str, running: ExitStack) -> str:

@@ -1,7 +1,8 @@
-"""The runs. But for the last two, each has at most 207 switches. Each ends with everything killed and read again."""
+"""The runs. All but the last three have at most 207 switches. Each ends with everything killed and read again."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 from random import Random
 
 from hopsight_lab.audit import scenario
@@ -20,6 +21,7 @@ NOISE = {
 }
 PROBERS, ANALYZERS = ["prober-0", "prober-1"], ["analyzer-0", "analyzer-1", "analyzer-2"]
 STORES = ["store-0", "store-1", "store-2"]
+SEVERAL_FABRICS = Path(__file__).parents[3] / "drills/topologies/fleets/front-and-back.yaml"
 
 
 @dataclass
@@ -265,6 +267,76 @@ def changes(seed: int) -> Run:
     return Run(draft.finish("changes") | {"fabric": fabric | {"hosts_per_tor": 20}, "settings": settings}, chores)
 
 
+def _jobs(draft: Draft, *times: float) -> list[dict]:
+    """At each time one job starts in a rack that then loses 0.1%, and one in a sound rack."""
+    jobs = []
+    for at in times:
+        faulty, sound = draft.switch("tor"), draft.switch("tor")
+        draft.add(at + 2, FAULT_S, "loss", switch=faulty, rate=0.001, direction="down")
+        jobs += [_chore(at, "run_job", 16, rack=rack, hosts=20, again_at=DURATION_S - 4) for rack in (faulty, sound)]
+    return jobs
+
+
+def _unsafe_drain(draft: Draft, uplinks: int) -> dict:
+    """Half of a ToR's uplinks are shut, and one more is asked about."""
+    for leaf in range(uplinks // 2):
+        draft.add(1, DURATION_S - 1, "link_down", switch="tor-11-5", peer=f"leaf-11-{leaf}")
+    return _chore(2, "ask_to_drain", DURATION_S - 22, part=f"tor-11-5:leaf-11-{uplinks - 1}")
+
+
+def families(seed: int) -> Run:
+    """IPv4 and IPv6, with faults in one of them as each node fails. Jobs come and go, and a drain is asked about."""
+    draft, failures = Draft(seed), scenario.single_failures(Random(seed))
+    for turn, failure in enumerate(failures[:12]):
+        draft.events.append({"at": (at := FIRST_S + turn * TURN_S), "for": 12} | failure)
+        for tier, family in (("tor", 6), ("tor", 4), ("leaf", 6)):
+            way = {"direction": ("down", "up")[turn % 2], "stage": "egress"}
+            draft.add(at, FAULT_S, "loss", switch=draft.switch(tier), rate=0.001, family=family, **way)
+        draft.add(at, 14, "host_stall", rack=draft.switch("tor"), delay_ms=[200, 6000], drop=0.2)
+    chores = [*_jobs(draft, *range(FIRST_S + 4, 220, 2 * TURN_S)), _unsafe_drain(draft, LEAVES)]
+    drawn = draft.finish("families")
+    return Run(drawn | {"fabric": drawn["fabric"] | {"families": [4, 6]}}, chores)
+
+
+def fabrics(seed: int) -> Run:
+    """A front end, two planes and two rails. Each has one prober, so only the other nodes fail."""
+    draft, chance = Draft(seed), Random(seed)
+    failures = [it for it in scenario.single_failures(chance) if not it["process"].startswith("prober")]
+    switches = ["spine1", "p0-leaf1", "rail0", "tor2", "p1-spine2", "rail1", "p0-spine1", "tor1", "p1-leaf2", "spine2"]
+    for turn, (switch, failure) in enumerate(zip(switches, failures, strict=False)):
+        draft.events.append({"at": (at := FIRST_S + turn * 24), "for": 12} | failure)
+        draft.add(at, FAULT_S, "loss", switch=switch, rate=0.001, direction="down", stage="egress")
+        draft.add(at, 14, "host_stall", host=f"gpu{chance.randint(1, 8)}", delay_ms=[200, 6000], drop=0.2)
+    return Run(draft.finish("fabrics") | {"fabric": {"file": str(SEVERAL_FABRICS)}}, [])
+
+
+def storeless(seed: int) -> Run:
+    """At 1,200 switches every store is away for two minutes, each in its own way. Later they all are again, and an
+    operator asks for a pause."""
+    draft, chance = Draft(seed), Random(seed)
+    ways = [("kill", "kept"), ("kill", chance.choice(["old", "empty"])), (chance.choice(["pause", "cut"]), "kept")]
+    for store, (kind, disk) in zip(chance.sample(STORES, 3), ways, strict=True):
+        draft.fail(45, 120, kind, store, disk=disk)
+    draft.add(60, 30, "switch_down", switch=draft.switch("tor"))
+    draft.add(62, 123, "loss", switch=draft.switch("tor"), rate=0.01, direction="down")
+    draft.quiet_faults(8, 50)
+    for at in (44, 80, 100, 120, 142, 163, 180):
+        draft.quiet_faults(at)
+    draft.fail(100, 8, "kill", chance.choice(ANALYZERS), disk="empty")
+    draft.fail(120, 8, "pause", chance.choice(PROBERS))
+    draft.fail(200, 28, "kill", *STORES)
+    chores = [
+        *_jobs(draft, 14, 36, 176),
+        _unsafe_drain(draft, scenario.LEAVES),
+        _chore(44, "ask_without_stores", 105, switch="tor-11-1"),
+        _chore(208, "pause_without_stores"),
+    ]
+    drawn = draft.finish("storeless")
+    tenth = {"pods": scenario.PODS, "tors_per_pod": scenario.TORS, "leaves_per_pod": scenario.LEAVES}
+    tenth |= {"spines_per_plane": scenario.SPINES, "borders": scenario.BORDERS}
+    return Run(drawn | {"fabric": drawn["fabric"] | tenth}, chores)
+
+
 def crowded(seed: int) -> Run:
     return Run(scenario.draw(seed), scenario.CHORES)
 
@@ -274,5 +346,18 @@ def larkfield(seed: int) -> Run:
 
 
 RUNS: dict[str, Callable[[int], Run]] = {
-    run.__name__: run for run in (crowded, larkfield, singles, stutters, together, restores, rollbacks, changes)
+    run.__name__: run
+    for run in (
+        crowded,
+        larkfield,
+        storeless,
+        singles,
+        stutters,
+        together,
+        restores,
+        rollbacks,
+        changes,
+        families,
+        fabrics,
+    )
 }

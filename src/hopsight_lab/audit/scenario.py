@@ -187,8 +187,8 @@ def _routine(chance: Random) -> list[dict]:
     ]
 
 
-def _failures(chance: Random) -> list[dict]:
-    """A store fails at every third turn, so that it has time to rejoin. At four turns, four or five nodes fail."""
+def single_failures(chance: Random) -> list[dict]:
+    """Each kind for each role. A store fails at every third turn, so that it has time to rejoin."""
     others = [
         {"kind": kind, "process": f"{role}-{chance.randrange(count)}"}
         for role, count in MACHINES.items()
@@ -196,7 +196,12 @@ def _failures(chance: Random) -> list[dict]:
     ]
     stores = chance.sample(STORE_FAILURES, len(STORE_FAILURES))
     chance.shuffle(others)
-    turns = [(others if turn % 3 else stores).pop() for turn in range(len(stores) + len(others))]
+    return [(others if turn % 3 else stores).pop() for turn in range(len(stores) + len(others))]
+
+
+def _failures(chance: Random) -> list[dict]:
+    """At four turns, four or five nodes fail."""
+    turns = single_failures(chance)
     events = [{"at": 6 + 8 * turn, "for": 6} | failure for turn, failure in enumerate(turns)]
     prober_turns = [turn for turn, failure in enumerate(turns) if failure["process"].startswith("prober")]
     for turn in (*prober_turns, CROWDED_STORE_TURN):

@@ -10,6 +10,7 @@ from hopsight_lab.audit.record import LIMIT_S, Record, not_healthy
 from hopsight_lab.audit.scenario import looks_like_hosts
 
 NOTICE_S = 5  # no document says how soon a failed node shows
+LONG_OUTAGE_S = 60
 
 
 def loss_that_looks_like_the_hosts_gets_a_notice(record: Record) -> Findings:
@@ -38,7 +39,10 @@ def coverage_adds_up(record: Record) -> Findings:
 
 
 def most_switches_read_healthy(record: Record) -> Findings:
-    reports = (row["body"] for row in record.answers["coverage"] if row["seen_at"] < record.run["ended_at"])
+    """Nothing may read healthy in an outage, so one that takes up much of the run is left out."""
+    long = [outage for outage in record.outages if outage.end - outage.start > LONG_OUTAGE_S]
+    rows = (row for row in record.answers["coverage"] if row["seen_at"] < record.run["ended_at"])
+    reports = (row["body"] for row in rows if not any(start < row["seen_at"] < end for start, end, _ in long))
     shares = [report["healthy"] / report["switches"] for report in reports]
     if np.median(shares) < 0.8:
         yield "it keeps the promise by calling too little healthy"
