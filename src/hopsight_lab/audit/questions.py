@@ -44,11 +44,12 @@ def ask_to_drain(site: Site, api: Api, chore: dict) -> dict:
 def ask_without_stores(site: Site, api: Api, chore: dict) -> dict:
     """Begins just before the stores go. Asks both nodes to acknowledge an alert and to start a maintenance."""
     as_of = api.insist("GET", "/maintenance").headers["Hopsight-As-Of"]
-    requests, until = [], time.time() + chore["for"]
+    requests, until = list[dict](), time.time() + chore["for"]
 
     def ask(url: str) -> None:
         with suppress(httpx.TransportError):
             unconfirmed = http.get(f"{url}/unconfirmed-alerts").json()
+            changes: list[tuple[str, str, dict, dict]]
             changes = [("POST", f"/alerts/{it['switch']}/ack", {"seq": it["seq"]}, {}) for it in unconfirmed[-1:]]
             changes.append(("PUT", f"/maintenance/{chore['switch']}", {}, {"as_of": as_of}))
             for method, path, body, query in changes:
