@@ -492,3 +492,14 @@ def test_a_probers_nic_is_blamed_only_for_loss_on_several_of_its_links(bench, lo
     )
     notices = bench.watch.surveyor.report([], [], {}, Avoided(), bench.now).notices
     assert [text in notice.text for notice in notices if notice.kind == "prober_loss"] == [True]
+
+
+def test_no_host_is_called_off_in_the_seconds_after_its_tors_mirror_begins_to_lose_most_copies(new_bench) -> None:
+    """The tallies still hold copies from before, and some ports' last copies are by then too old."""
+    bench = new_bench(hosts_per_tor=20)
+    nics, tallies = first_nic(bench) + np.arange(20), bench.evidence.mirrors.tallies[bench.number[TOR]]
+    for _ in bench.rounds(8):
+        report(bench, tuple(nics))
+        tallies[[messages.DELIVERED, messages.UNDELIVERED]] = 51, 15
+        bench.evidence.links.table["passed_at"][bench.site.graph.nic_port[nics[6:]]] = bench.now
+        assert ("hosts_off", TOR) not in noticed(bench)

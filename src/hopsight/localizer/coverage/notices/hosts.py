@@ -19,6 +19,7 @@ FINDINGS_KEPT = 1 << 14  # most stay the same for hours, and wording one is most
 SLOW_NICS = 0.2  # chosen: of a rack's. Fewer do not explain why it is short of replies; loss on the way may
 LONGEST_QUEUE_MS = 300  # chosen: no switch is thought to hold a packet for longer
 WAKING_S = 2 * SILENT_S  # derived: a host that has just come on may stall for as long as any other
+FULL_TALLY = 5  # measured: a port's tally has 9 copies, and about 4 once its mirror has lost most for ACTIVE_S
 SILENCES = (  # a kind of notice, and what it says
     ("hosts_off", "nothing leaves it for {}: off, or the link is dead; those ports are not tested"),
     ("hosts_silent", "probes leave it for {}, not answering: the server or its link may be the cause"),
@@ -124,17 +125,16 @@ class Hosts:
             tors[nics == nic] = tor
         delivered, undelivered = self._deliveries[tors].T
         has_egress, is_reached = fabric.egress[tors] != EGRESS_NONE, self._is_reached(nics, now)
-        is_sure, is_probed = (
-            self._baselines.is_past_a_stall(nics),
-            delivered + undelivered >= np.bincount(tors)[tors],
-        )
-        sizes = np.diff(fabric.rack_start)[tors - fabric.first_tor]
-        are_most = 2 * np.bincount(tors)[tors] > sizes + 1  # so many do not stall twice running by chance
-        is_off = is_probed & has_egress & ~is_reached & (undelivered > 2 * np.bincount(tors, ~is_reached)[tors])
+        is_sure = self._baselines.is_past_a_stall(nics)
+        silent, reached = np.bincount(tors)[tors], np.bincount(tors, is_reached)[tors]
+        unreached, sizes = silent - reached, np.diff(fabric.rack_start)[tors - fabric.first_tor]
+        are_most = 2 * silent > sizes + 1  # so many do not stall twice running by chance
+        is_probed = delivered + undelivered >= silent
+        is_off = is_probed & has_egress & ~is_reached & (undelivered > 2 * unreached)
         # If far more probes lack that copy than those ports were sent, the mirror is missing or delaying it.
-        unreached_share = np.bincount(tors, ~is_reached)[tors] / np.bincount(tors)[tors]
-        is_off &= undelivered < COPY_MARGIN * unreached_share * (delivered + undelivered)
-        is_off &= delivered >= 2 * np.bincount(tors, is_reached)[tors]  # or any port may by chance have had no copy
+        is_off &= undelivered < COPY_MARGIN * (unreached / silent) * (delivered + undelivered)
+        is_off &= delivered >= 2 * reached  # or any port may by chance have had no copy
+        is_off &= (reached == 0) | (delivered + undelivered >= FULL_TALLY * silent)  # or the mirror just turned lossy
         # A host that goes off while it is stalled was reached, but only in the time that a stall can last.
         is_still_on = is_reached & (self._passed_at[self._site.graph.nic_port[nics]] > self._baselines.stall_ends(nics))
         is_silent = is_probed & is_sure & (~has_egress | (is_still_on & (self._off_at[nics] < now - WAKING_S)))
