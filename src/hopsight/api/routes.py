@@ -304,6 +304,7 @@ async def acknowledge(node: Node, request: Request, switch: str, ack: Acknowledg
     """Answers once the acknowledgement is durable. A repeat returns the first, unless the alert has grown since."""
     if switch not in node.fabric.number and switch not in (await run_sync(node.tracker.confirmed_alerts)).open:
         number_of(switch, node.fabric)  # but an alert may outlast its switch's place in the topology
+    await run_sync(node.stand_in.hand_over, switch)
     by = caller.name if caller else ack.by
     seq, at = await _last_seen(node, request, switch) if ack.seq is None else (ack.seq, ack.at)
     return await run_sync(node.history.acknowledge, switch, by, ack.note or None, seq, node.tracker.alerts, at)

@@ -144,16 +144,17 @@ class AlertmanagerNotifier(Notifier):
         except Undelivered:
             self._settle_without_peer()
             raise
-        unconfirmed = self._unconfirmed_switches()  # first, since each leaves that list only once the ledger has it
+        # This comes first, since a switch leaves that list only once the ledger has its events.
+        unconfirmed = self._stand_in.unsettled_switches if self._stand_in else set()
         try:
             pages = Pages(self._settings, alerts := self._confirmed(held), held)
-            due, late = self._due(pages, peer_now)
+            due, late = self._due(pages, peer_now, unconfirmed)
         except LedgerUnavailable:
             held, peer_now = self._read_peer()  # anew, since that took seconds
             self._send([*self._unconfirmed(held, peer_now), *self._own_health(held, peer_now)])
             self._page_on_time()
             raise
-        kept = self._kept(pages)
+        kept = self._kept(pages) - unconfirmed
         doubted = kept | self._doubted(pages, kept) | unconfirmed
         is_just_back = False
         if (told := (_start_of(held), alerts.lineage.current.id)) != self._told:
@@ -191,14 +192,13 @@ class AlertmanagerNotifier(Notifier):
         next_at = min(next_at, self._pages_at, self._all_clears.next_at, self._lapse_moves_at)
         self._history.alerts(alerts.cursor, max(0.0, next_at - time.monotonic()), limit=1)
 
-    def _unconfirmed_switches(self) -> set[str]:
-        return {event.switch for event in self._stand_in.events} if self._stand_in else set()
-
     def _unconfirmed(self, held: list[Posted], peer_now: float) -> list[Posted]:
         """The pages that the ledger does not have yet, under the labels that they will have. Their ends wait for it."""
         if not (self._stand_in and self._stand_in.knows_the_past and (events := self._stand_in.events)):
             return []
         pages, posts = Pages(self._settings, alerts := self._stand_in.alerts(), held), []
+        if self._owed:
+            self._owed.note(pages, peer_now)
         works = self._repairs.works if self._repairs else []  # a localizer that was cut off may not know of them
         worked_on = {work.switch for work in works if not work.peer}
         current = (event for event in events if self._stand_in.is_current(event.switch))
@@ -246,7 +246,7 @@ class AlertmanagerNotifier(Notifier):
         alerts = self._tracker.confirmed_alerts()
         return self._owed.with_recalled(Pages(self._settings, alerts, held)) if self._owed else alerts
 
-    def _due(self, pages: Pages, peer_now: float) -> tuple[list[Alert], list[Alert]]:
+    def _due(self, pages: Pages, peer_now: float, unconfirmed: set[str]) -> tuple[list[Alert], list[Alert]]:
         """The alerts that the peer must have: the open ones, and the ended ones that are still owed."""
         alerts = pages.alerts
         due = [alerts.last[switch] for switch in alerts.open]
@@ -256,7 +256,7 @@ class AlertmanagerNotifier(Notifier):
             due = [alert for alert in due if not self._repairs.is_held_back(alert, alerts)]
         if not self._owed:
             return due, []
-        self._owed.note(pages, peer_now)
+        self._owed.note(pages, peer_now, unconfirmed)
         return due, self._owed.settle(alerts)
 
     def _settle_without_peer(self) -> None:

@@ -6,7 +6,7 @@ that finds the page missing at its peer, and then still owed in the ledger, thus
 """
 
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from itertools import islice, takewhile
 from typing import NamedTuple
 
@@ -69,9 +69,9 @@ class Owed:
     def _unread(self, alerts: AlertState, last_seqs: dict[str, int]) -> Iterator[tuple[str, int]]:
         return (each for each in last_seqs.items() if self._recall.lacks(alerts, each[0], self._paged.seqs, each[1]))
 
-    def note(self, pages: Pages, peer_now: float) -> None:
-        """Counts a reading of the peer."""
-        now, seen, in_time = time.monotonic(), {}, set()
+    def note(self, pages: Pages, peer_now: float, unconfirmed: Container[str] = ()) -> None:
+        """Counts a reading of the peer. `pages` may still lack the alerts of the `unconfirmed` switches."""
+        now, seen, in_time = time.monotonic(), {}, {name for name in self._in_time if name[0] in unconfirmed}
         for alert in (alert for unpaged in self._unpaged(pages.alerts) for alert in unpaged):
             if alert.state != "resolved" or _name(alert) in self._in_time:
                 in_time.add(_name(alert))

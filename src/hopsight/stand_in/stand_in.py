@@ -41,6 +41,7 @@ class StandIn:
         self._changes, self._changed_at, self._lent_at = 0, -math.inf, -math.inf
         self._lending_since, self._taken_at = -math.inf, dict[str, float]()  # without a break; each switch's last event
         self._overlay: tuple[AlertState, int, AlertState] | None = None  # on which, and of how many events
+        self._handed = 0  # how many of the log's events this node has offered to the ledger
         self._lock, self._stopped = threading.RLock(), threading.Event()
 
     def start(self) -> None:
@@ -53,6 +54,20 @@ class StandIn:
     def events(self) -> list[AlertEvent]:
         """Those that the ledger may lack, in order."""
         return self._log.events
+
+    @property
+    def unsettled_switches(self) -> set[str]:
+        """Those of which Alertmanager must not yet get the ledger's word: it lacks an event of theirs, or another api
+        node may still be paging them as unconfirmed. Handing over a long outage's batches takes far longer."""
+        with self._lock:
+            return {event.switch for event in self._log.events[0 if self.is_lending else self._handed :]}
+
+    def hand_over(self, switch: str) -> None:
+        """Appends that switch's unconfirmed events now, since any other event would take the place of the next of them.
+        Raises LedgerUnavailable."""
+        with self._lock:
+            events = [event for event in self._log.events[self._handed :] if event.switch == switch]
+        unconfirmed.join(self._ledger, events)
 
     @property
     def trouble(self) -> str | None:
@@ -143,15 +158,15 @@ class StandIn:
         return is_new
 
     def _run(self) -> None:
-        handed, opened = 0, dict[int, int]()  # events; and for each epoch, the last batch
+        opened: dict[int, int] = {}  # for each epoch, the last batch
         while not self._stopped.wait(HAND_OVER_S):
             try:
                 if not self._log.has_room:
                     with self._lock:
                         self._log.take_room()
                 if self._log and self._tracker.has_ledger:
-                    unconfirmed.join(self._ledger, events := self._log.events[handed:])
-                    handed += len(events)
+                    unconfirmed.join(self._ledger, events := self._log.events[self._handed :])
+                    self._handed += len(events)
                     unopened = [
                         (epoch, it) for epoch, it in self._log.last_batches.items() if opened.get(epoch) != it.batch
                     ]
@@ -160,9 +175,9 @@ class StandIn:
                             opened[epoch] = last.batch
                     with self._lock:
                         is_done = opened == {epoch: last.batch for epoch, last in self._log.last_batches.items()}
-                        if is_done and handed == len(self._log.events):
+                        if is_done and self._handed == len(self._log.events):
                             self._log.clear()
-                            handed, opened, self._overlay = 0, {}, None
+                            self._handed, opened, self._overlay = 0, {}, None
             except LedgerUnavailable:  # the tracker reports that
                 pass
             except Exception:  # whatever it was, the next turn may go well
