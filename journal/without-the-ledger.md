@@ -33,7 +33,7 @@ Epochs are reserved one in 15 s, so that the record stays near the calendar, on 
 An outcome is missing only if every api node's disk is lost during the outage. The analyzers keep their seals in memory, so one that restarts turns its outcomes into `insufficient_evidence`.
 
 **No alert repeats.** The first api node takes a switch's events only in the order of `seq`, which decides between two localizers. The page has the labels that the confirmed alert will have, so Alertmanager takes the two for one.
-Each node then appends the events by the ledger's own compare-and-set, and passes over one if the switch has an event with that `seq`, or one as new. Until it has done so it tells Alertmanager nothing of that switch, and the localizers keep writing to the api nodes.
+Each node then appends the events by the ledger's own compare-and-set, and passes over one if the switch has an event with that `seq`, or one as new. Until it has done so it tells Alertmanager nothing of that switch, and [acknowledges nothing of it](bugs/GAP2.md). The localizers keep writing to the api nodes until the batches are handed over too.
 A localizer that goes back to the ledger sooner [appends them itself](bugs/GAP1.md) first.
 
 **Nothing is confirmed without a quorum.** `/alerts`, the feeds, webhooks and acknowledgements know nothing of all this. The events are served apart, at `/unconfirmed-alerts`.

@@ -100,7 +100,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (942)
+## Fixed (946)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -306,6 +306,9 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FALS6](FALS6.md) | What one ToR of a bonded pair eats is put on the links to its partner | wrong answer | `lab/sim/test_sound_gear.py` |
 | [FILE1](FILE1.md) | `labels import` refuses tables as spreadsheets save them | other | `cli/test_label_tables.py` |
 | [GAP1](GAP1.md) | After a restore, a page that was sent without the ledger can come a second time | wrong answer | `api/test_without_the_ledger.py`, `api/test_standing_in.py` |
+| [GAP2](GAP2.md) | An acknowledgement can push an unconfirmed event out of the ledger | data loss | `notify/test_after_an_outage.py` |
+| [GAP3](GAP3.md) | After an outage, a page that was sent without the ledger is called lost | wrong answer | `notify/test_after_an_outage.py` |
+| [GAP4](GAP4.md) | After a long outage, new faults are not paged while its batches are handed over | late or missed | `notify/test_after_an_outage.py` |
 | [GEAR1](GEAR1.md) | `mirror-config` misreads aliases, QoS maps, priorities and EOS's management network | wrong answer | `cli/test_switches.py` |
 | [GEAR2](GEAR2.md) | `import-containerlab` takes a server for a switch, and drops addresses untold | wrong answer | `topology/test_containerlab.py` |
 | [HALF1](HALF1.md) | A node goes on without a thread or task that has failed | hang | `base/test_failing_threads.py` |
@@ -797,6 +800,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [NOT7](NOT7.md) | Replies that a bonded ToR drops are told as `last_hop_loss` at its partner | wrong answer | `lab/sim/test_true_notices.py` |
 | [NOT8](NOT8.md) | A link that drops only large packets is called shut | wrong answer | `localizer/test_notices.py` |
 | [NOT9](NOT9.md) | Live spines are said to be dead where no switch ends IP-in-IP | wrong answer | `lab/sim/test_true_notices.py` |
+| [NOT10](NOT10.md) | Hosts are called off just after their ToR's mirror begins to lose most copies | wrong answer | `localizer/test_notices.py` |
 | [O1](O1.md) | On real processes, a line chip that drops packets with their copies is never alerted | late or missed | `localizer/test_loud_faults.py` |
 | [O2](O2.md) | A switch that dies during a short gap of hopsight's own is not paged while it is dead | late or missed | `lab/sim/test_unseen_deaths.py` |
 | [O3](O3.md) | A leaf is paged for its link to a lossy ToR, and stays faulty beside the ToR's own alert | wrong answer | `localizer/test_explained_alert.py`, `localizer/test_loud_neighbours.py` |

@@ -152,5 +152,5 @@ def table(results: list[Result]) -> str:
         own = [result for result in results if promise in result.promises]
         broken = [f"{result.check} ({result.run}, {len(result.findings)})" for result in own if result.findings]
         verdict = "BROKEN" if broken else "held" if own else "not checked"
-        lines.append(f"P{promise:<3}{verdict:12}{len(own) - len(broken):3} of {len(own):<3}{'; '.join(broken)}")
+        lines.append(f"P{promise:<4}{verdict:12}{len(own) - len(broken):3} of {len(own):<3}{'; '.join(broken)}")
     return "\n".join(line.rstrip() for line in lines)

@@ -4,9 +4,11 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
+from hopsight_lab.checks.downtime import Downtime
 from hopsight_lab.checks.matching import causes_of
 from hopsight_lab.record.record import Alert, Record
 
+HANDED_OVER_S = 3.0  # measured: the ledger took 2 s to get the 50 events of an outage
 MAY_FOLLOW = {
     None: {"firing"},
     "firing": {"updated", "acknowledged", "resolved"},
@@ -38,7 +40,16 @@ def _as_seen_at(alert: Alert, at: float) -> Alert:
 
 
 def alerts_acknowledged(record: Record) -> Iterator[str]:
-    fired = {alert.switch for alert in record.firing if alert.seen_at < record.scenario.duration}
+    """One that came and went while the stores had no quorum reaches the feed together with its end, and is refused."""
+    firing, no_quorum = (
+        [it for it in record.firing if it.seen_at < record.scenario.duration],
+        Downtime(record).no_quorum,
+    )
+    fired = {
+        alert.switch
+        for alert in firing
+        if not no_quorum.near(alert.seen_at) or record.open_alert(alert.switch, alert.seen_at + HANDED_OVER_S)
+    }
     for switch in sorted(fired - {switch for switch, _ in record.acks}):
         yield f"the alert on {switch} could not be acknowledged"
 

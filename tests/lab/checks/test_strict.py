@@ -115,3 +115,14 @@ def test_what_is_below_a_switch_is_worked_out_once():
     layout.neighbours = lambda switch: asked.append(switch) or neighbours(switch)
     assert [len(layout.below(switch)) for switch in layout.switches] == [22] * 2 + [15] * 4 + [4] * 6 + [0] * 12
     assert sorted(asked) == sorted(layout.switches)
+
+
+@pytest.mark.parametrize(
+    ("outage", "ends_at", "is_due"), [((1, 9), 10, False), ((1, 9), 13, True), ((20, 29), 10, True)]
+)
+def test_only_an_alert_that_ended_without_a_quorum_may_lack_its_acknowledgement(outage, ends_at, is_due):
+    record = sound_record()
+    lose_quorum(record, *outage)
+    record.acks.clear()
+    change(record.alerts, 2, seen_at=ends_at)
+    assert bool(complaints(record, "alerts_acknowledged")) == is_due
