@@ -1,7 +1,7 @@
 # GAP2: An acknowledgement can push an unconfirmed event out of the ledger
 
 - **State:** fixed
-- **Kind:** data loss
+- **Kind:** lost data
 - **Test:** `tests/notify/test_after_an_outage.py::test_an_acknowledgement_takes_the_place_of_no_unconfirmed_event`
 - **Found by:** the outside check of the promises
 

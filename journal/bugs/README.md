@@ -306,7 +306,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FALS6](FALS6.md) | What one ToR of a bonded pair eats is put on the links to its partner | wrong answer | `lab/sim/test_sound_gear.py` |
 | [FILE1](FILE1.md) | `labels import` refuses tables as spreadsheets save them | other | `cli/test_label_tables.py` |
 | [GAP1](GAP1.md) | After a restore, a page that was sent without the ledger can come a second time | wrong answer | `api/test_without_the_ledger.py`, `api/test_standing_in.py` |
-| [GAP2](GAP2.md) | An acknowledgement can push an unconfirmed event out of the ledger | data loss | `notify/test_after_an_outage.py` |
+| [GAP2](GAP2.md) | An acknowledgement can push an unconfirmed event out of the ledger | lost data | `notify/test_after_an_outage.py` |
 | [GAP3](GAP3.md) | After an outage, a page that was sent without the ledger is called lost | wrong answer | `notify/test_after_an_outage.py` |
 | [GAP4](GAP4.md) | After a long outage, new faults are not paged while its batches are handed over | late or missed | `notify/test_after_an_outage.py` |
 | [GEAR1](GEAR1.md) | `mirror-config` misreads aliases, QoS maps, priorities and EOS's management network | wrong answer | `cli/test_switches.py` |
