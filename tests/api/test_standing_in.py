@@ -108,6 +108,24 @@ def test_an_old_event_is_paged_only_if_no_node_can_have_ended_it(tmp_path, monke
     assert len(notifier._unconfirmed([], time.time())) == pages
 
 
+@pytest.mark.parametrize(("held_s", "pages"), [(0, 1), (60, 0)])
+def test_an_event_that_waited_at_a_paused_node_is_as_old_as_its_request(tmp_path, monkeypatch, held_s, pages):
+    node, began_at = Node(tmp_path), time.monotonic()
+
+    def serve(request: httpx.Request) -> httpx.Response:
+        if Asked.model_validate_json(request.content).event:
+            monkeypatch.setattr(time, "monotonic", lambda: began_at + held_s)
+        return httpx.Response(200, content=node.stand_in.serve(None, request.content).body)
+
+    localizer = LedgerOrStandIn(None, SimpleNamespace(apis={"api-0": 0}, api_urls=["http://api-0"]))
+    localizer._http = httpx.Client(transport=httpx.MockTransport(serve))
+    localizer._latest_at_api_nodes()
+    assert localizer.append_alert(event(1))
+    peer = Alertmanager(url="http://127.0.0.1:1")
+    notifier = AlertmanagerNotifier("a", peer, Notify(), None, None, None, stand_in=node.stand_in)
+    assert len(notifier._unconfirmed([], time.time())) == pages
+
+
 @pytest.mark.cluster
 def test_two_nodes_hand_over_each_batch_and_event_once_and_so_does_an_old_disk(stores, tmp_path):
     """The ledger has lost the first two events of `lost`, as in a restore, and has a newer alert of `known`."""

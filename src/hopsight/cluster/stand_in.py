@@ -42,12 +42,14 @@ class Asked(BaseModel):
     event: AlertEvent | None = None
     seqs: dict[str, int] = Field({}, description="of each switch, the last unconfirmed event that the asker has")
     is_starting: bool = Field(False, description="it only wants the events, whether or not the node stands in")
+    sent_after: float | None = Field(None, description="the `at` of that node's last answer to the asker")
 
 
 class Answer(BaseModel):
     is_kept: bool
     latest: list[AlertEvent] = Field(description="of each switch with an unconfirmed event, and of the event's switch")
     events: list[AlertEvent] = Field(description="the unconfirmed ones after the asker's `seqs`")
+    at: float | None = Field(None, description="by the node's own monotonic clock")
 
 
 class LedgerOrStandIn:
@@ -61,6 +63,9 @@ class LedgerOrStandIn:
         self._unconfirmed: dict[str, AlertEvent] | None = None  # the same at the api nodes, while they stand in
         self._unjoined: dict[str, list[AlertEvent]] = {}  # each switch's unconfirmed events, until the ledger has them
         self._changing_unjoined = threading.Lock()
+        self._answered_at: dict[
+            str, float | None
+        ] = {}  # by each api node's clock, which dates a request that is held up
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._ledger, name)
@@ -180,13 +185,14 @@ class LedgerOrStandIn:
     def _ask(self, url: str, **asked: Any) -> Answer:
         seqs = {switch: own[-1].seq for switch, own in self._unjoined.items()}
         try:
-            body = Asked(apis=sorted(self._config.apis), seqs=seqs, **asked).model_dump_json()
-            reply = self._http.post(url + FOLDER, content=body)
+            body = Asked(apis=sorted(self._config.apis), seqs=seqs, sent_after=self._answered_at.get(url), **asked)
+            reply = self._http.post(url + FOLDER, content=body.model_dump_json())
             if not reply.is_success:
                 raise LedgerUnavailable(f"{url} does not stand in for the ledger: {reply.text[:200]}")
             answer = Answer.model_validate_json(reply.content)
         except (httpx.HTTPError, ValueError, BadInput) as error:
             raise LedgerUnavailable(f"{url} does not stand in for the ledger: {error}") from error
+        self._answered_at[url] = answer.at
         if answer.events:
             self._note_unjoined(answer.events)
         return answer

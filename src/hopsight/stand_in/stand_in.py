@@ -119,7 +119,7 @@ class StandIn:
                 if refusal := self._refusal(asked):
                     return Response(refusal, 409)
                 event = None if asked.event in self._log.events[-1:] else asked.event  # or it is a repeat
-                is_kept = not event or self._takes(event)
+                is_kept = not event or self._takes(event, asked.sent_after)
                 entry = Entry(last_batch=asked.last_batch, event=event if is_kept else None)
                 write = self._log.add(entry) if entry.last_batch or entry.event else None
             if write:
@@ -136,7 +136,7 @@ class StandIn:
             last = self.alerts().last
         latest = [last[name].last for name in switches if name in last]
         news = [event for event in events if event.seq > asked.seqs.get(event.switch, 0)]
-        return Response(Answer(is_kept=is_kept, latest=latest, events=news).model_dump_json())
+        return Response(Answer(is_kept=is_kept, latest=latest, events=news, at=time.monotonic()).model_dump_json())
 
     def _refusal(self, asked: Asked) -> str | None:
         read = self._tracker.last_before_outage
@@ -152,9 +152,10 @@ class StandIn:
             return "an operator has asked to restrict the probes"
         return None if read.has_room and asked.stamp == read.stamp else "the ledger would have refused it too"
 
-    def _takes(self, event: AlertEvent) -> bool:
+    def _takes(self, event: AlertEvent, sent_after: float | None) -> bool:
+        """The request may have waited while this node was paused, and the ledger have ended that alert meanwhile."""
         if is_new := len(self._log.events) < MOST_EVENTS and _follows(event, self.alerts()):
-            self._taken_at[event.switch] = time.monotonic()
+            self._taken_at[event.switch] = min(time.monotonic(), sent_after or math.inf)
         return is_new
 
     def _run(self) -> None:

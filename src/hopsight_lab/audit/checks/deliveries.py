@@ -37,6 +37,8 @@ def a_webhook_gets_every_event_signed_and_in_order(record: Record) -> Findings:
 def alertmanager_holds_each_open_alert_and_no_other(record: Record) -> Findings:
     """One that the ledger lost while it was open is held to its fault instead, as any alert is: it must stay while that
     lasts, and be gone 60 s after its end."""
+    if not record.answers["alertmanager"]:
+        yield "Alertmanager was never read"
     for row in record.answers["alertmanager"]:
         held = {(a["switch"], a["severity"]) for a in row["alerts"] if a["alertname"] == "SwitchFault"}
         wanted = _open_alerts(record, at := row["seen_at"])
