@@ -186,6 +186,7 @@ class Clients:
                 self.note("commands", words=words, asked_at=time.time(), **self.site.run(*words, "--json"))
 
     def _ask_wrongly(self, api: Api) -> None:
+        switch = api.insist("GET", "/switches").raise_for_status().json()[0]["switch"]
         requests: list[tuple[int, str, str, dict | None, dict]] = [
             (400, "GET", "/feeds/outcomes", None, {"sample": 0}),
             (400, "GET", "/feeds/outcomes", None, {"partition": 3, "partitions": 3}),
@@ -194,7 +195,7 @@ class Clients:
             (404, "GET", f"/probes/{2**64 - 1}", None, {}),
             (404, "GET", "/switches/nothing", None, {}),
             (404, "POST", "/alerts/nothing/ack", {"by": "audit"}, {}),
-            (409, "POST", "/alerts/tor-0-0/ack", {"by": "audit", "seq": 999}, {}),
+            (409, "POST", f"/alerts/{switch}/ack", {"by": "audit", "seq": 999}, {}),
         ]
         for wanted, method, path, body, query in requests:
             code = api.insist(method, path, body, **query).status_code
