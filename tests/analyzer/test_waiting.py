@@ -135,3 +135,17 @@ def test_copies_that_overtake_their_rounds_plan_are_joined_when_it_comes(site, r
     analyzer.tick([("prober", messages.Expect(FIRST, PLAN.encode()))], 10.02)
     counted = analyzer.counters["copies_joined"], analyzer.counters["copies_unmatched"]
     assert counted == (len(records), 0)
+
+
+def test_the_count_of_unmatched_copies_never_falls_and_lacks_none_for_long(site, records) -> None:
+    owner = Owner(site, NO_COPIES)
+    analyzer, copies = Analyzer(site, lambda: None, owner, owner), ("peer", messages.Copies(records, 0.0, 1))
+    analyzer.tick([copies], 10)
+    analyzer.tick([("prober", messages.Expect(FIRST, PLAN.encode()))], 10.02)
+    strays = records.copy()
+    strays["ticket"] += 1 << 30
+    analyzer.tick([("peer", messages.Copies(strays[:1], 0.0, 2))], 10.04)
+    for now in np.arange(10.05, 12, 0.05):
+        analyzer.tick([], now)
+    told = [said.counters.get("copies_unmatched", 0) for _, said in owner.said if type(said) is messages.MirrorHealth]
+    assert told == sorted(told) and told[-1] == 1
