@@ -94,6 +94,10 @@ class FabricSeries:
             ("pod", "percentile", "class"),
             known,
         )
+        pauses = {(p.switch, p.peer, p.traffic_class): p.added_ms / 1000 for p in delays.pauses(self.picture, now)}
+        yield gauges(
+            "pause_seconds", "What the port adds at which a pause begins.", ("switch", "peer", "class"), pauses
+        )
         queues = {(q.switch, q.peer, q.traffic_class): q.added_ms / 1000 for q in delays.queues(self.picture, now)}
         yield gauges(
             "standing_queue_seconds", "What a port with a standing queue adds.", ("switch", "peer", "class"), queues

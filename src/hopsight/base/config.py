@@ -109,6 +109,7 @@ class TrafficClass(Strict):
 
     dscp: int = Field(ge=0, lt=64)
     mark: int = Field(gt=0, lt=64, description="switches mirror this one, from or to a prober's address")
+    lossless: bool = Field(False, description="the switches pause this queue (PFC); warn for where a pause begins")
     family: ClassVar[int] = 4
 
 
@@ -145,6 +146,18 @@ class Probing(Strict):
                 raise ValueError(f"the mark of {name} is also {taken[traffic.mark]}, and must be a value of its own")
             taken[traffic.mark] = f"the mark of {name}"
         return classes
+
+    @model_validator(mode="after")
+    def _pauses_can_be_found(self) -> Self:
+        if all(traffic.lossless for traffic in self.classes.values()):
+            raise ValueError("classes: one must not be lossless, since the others' delay is compared with it")
+        if self.has_lossless and not self.delay_samples:
+            raise ValueError("delay_samples: 0 turns off the timing that a lossless class needs")
+        return self
+
+    @property
+    def has_lossless(self) -> bool:
+        return any(traffic.lossless for traffic in self.classes.values())
 
     @property
     def marks(self) -> list[int]:

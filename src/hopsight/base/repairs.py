@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
 import numpy as np
-from pydantic import BaseModel, Field
+from pydantic import BaseModel, Field, computed_field
 
 from hopsight.base.controls import Signed
 from hopsight.base.records import Maintenance
@@ -103,6 +103,36 @@ class StandingQueue(BaseModel, frozen=True):
         )
 
 
+class Pause(BaseModel, frozen=True):
+    """A port that holds a lossless class and not the default class, with no held port seen beyond it."""
+
+    switch: str
+    peer: str = Field(description="the server or switch that sends it pause frames")
+    address: str | None = Field(None, description="of that server's NIC")
+    traffic_class: str
+    added_ms: float = Field(description="by this port alone")
+    has_spread: bool = Field(False, description="whether the rest of that server's rack is held too")
+    or_at: tuple[str, ...] = Field((), description="other links, as SWITCH:PEER, at which the pause may begin instead")
+    or_at_more: int = Field(0, description="how many more such links there are")
+
+    @property
+    def link(self) -> str:
+        return f"{self.switch}:{self.peer}"
+
+    @computed_field  # type: ignore[prop-decorator]
+    @property
+    def sentence(self) -> str:
+        held = f"{self.link} holds the lossless class {self.traffic_class} for about {self.added_ms:g} ms"
+        if self.or_at:
+            others = ", ".join(self.or_at) + f" and {self.or_at_more} more" * bool(self.or_at_more)
+            return f"{held}. The pause begins at one or more of these: that link, {others}"
+        if not self.address:
+            return f"{held}. The pause comes from {self.peer}, which has no port that was found to be held"
+        if self.has_spread:
+            return f"{held}, and more is held upstream. The pause begins there, unless {self.peer} is itself paused"
+        return f"{held}. The pause begins there"
+
+
 @dataclass(frozen=True)
 class DelayReport:
     """One prober's round trips. Each array has a row for each of its racks, and a column for each class."""
@@ -112,3 +142,4 @@ class DelayReport:
     p50_s: np.ndarray  # float32; NaN where too few replies were timed
     p99_s: np.ndarray
     queues: list[StandingQueue]
+    pauses: tuple[Pause, ...] = ()

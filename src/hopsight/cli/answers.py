@@ -56,7 +56,10 @@ def _nic(nic: NicReport) -> str:
 
 
 def _event(event: Event, with_times: bool = True) -> str:
-    word, place = (event.kind, f" (at {event.switch})" * (event.source in ("notice", "queue") and bool(event.switch)))
+    word, place = (
+        event.kind,
+        f" (at {event.switch})" * (event.source in ("notice", "queue", "spread") and bool(event.switch)),
+    )
     if not with_times:
         return f"{word}: {event.text}{place}"
     lasted = duration(sum(end - start for start, end in event.spans))
@@ -142,6 +145,7 @@ def show_verification(report: VerifyReport) -> None:
 
 
 def show_delays(table: DelayTable) -> None:
+    show_section("Pauses", (pause.sentence for pause in table.pauses))
     show_section("Standing queues", (f"{queue.switch}: {queue.sentence}" for queue in table.queues))
     for name, p99_ms in table.p99_ms.items():
         timed = sorted(

@@ -81,7 +81,7 @@ def verify(
 
 @app.command(rich_help_panel=PANEL)
 def delay(apis: Apis = None, config_file: ConfigFile = LOCAL_CONFIG, as_json: AsJson = False) -> None:
-    """List the standing queues, and the racks with the longest round trips. With --json, every rack."""
+    """List the pauses, the standing queues, and the racks with the longest round trips. With --json, every rack."""
     from hopsight.api.repair.client import RepairClient
     from hopsight.cli import answers, display
 

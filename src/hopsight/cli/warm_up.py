@@ -49,6 +49,7 @@ from hopsight.prober.flight import Flights
 from hopsight.prober.followup import FollowUpPlanner
 from hopsight.prober.losses import HOST_COLUMNS, LossDetector
 from hopsight.prober.outlet import Outlet, Slice
+from hopsight.prober.pauses import Pauses
 from hopsight.prober.repeats import RepeatCounts
 from hopsight.prober.rows import unanswered
 from hopsight.prober.shadows import shadows_of
@@ -120,6 +121,7 @@ def warm_up_prober() -> None:
     flights.warm_up()
     unanswered(sent.rows)
     Delays(site, 0, flights).time(sent, np.zeros(0, int), np.zeros(0))
+    Pauses(site, flights.lags).add_up(sent)
     follow_up.note_lost(losses.on_same_route(Avoided(), Avoided(), follow_up.take_lost()))
     follow_up.note_lost(PLAN.segments)
     follow_up.segments(0.0, 1.0)

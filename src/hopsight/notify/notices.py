@@ -21,6 +21,7 @@ from hopsight.repair.gnmi.watch import SwitchWatch
 from hopsight.repair.host_notices import OF_HOSTS, PORT_TROUBLE
 from hopsight.repair.keeper import RepairKeeper
 from hopsight.repair.parts import SHUT, Parts
+from hopsight.repair.pauses import PAUSE
 from hopsight.repair.wiring import Place
 from hopsight.status.coverage import STALE_AFTER_S, Picture
 from hopsight.status.tracker import Tracker
@@ -149,7 +150,7 @@ class NoticeNotifier(Notifier):
                 of_pods[Subject(notice.kind, racks_of=fabric.pods[fabric.number[notice.switch]])].append(notice)
                 continue
             places, has_hosts = [Place(*place[:2]) for place in notice.places], notice.places[0][2]
-            if has_hosts and notice.kind in PORT_TROUBLE:
+            if has_hosts and notice.kind in (*PORT_TROUBLE, PAUSE):
                 yield from (
                     (Subject(notice.kind, p.switch, host=p.peer or ""), (f"{p.switch}: {notice.text}", [p]))
                     for p in places

@@ -5,17 +5,20 @@ The sample has a fixed size a second, so its cost does not grow with the probes.
 
 import math
 from collections.abc import Iterable
+from dataclasses import replace
 
 import numpy as np
 
 from hopsight.base.jit import hot, inner, signed
 from hopsight.base.pages import untouched_zeros
 from hopsight.base.records import INDEX_BITS, MAX_BATCH
-from hopsight.base.repairs import DelayReport, StandingQueue
+from hopsight.base.repairs import DelayReport, Pause, StandingQueue
 from hopsight.cluster.messages import CHANGED, PROMPT
+from hopsight.plan.classes import parts_of
 from hopsight.plan.rounds import STEP_S, aim, is_pinned, key_of
 from hopsight.plan.site import Site
 from hopsight.prober.flight import Flights
+from hopsight.prober.pauses import DEFAULT, Pauses
 from hopsight.prober.rows import SLICE_S, SLICES_KEPT, STEPS_KEPT, Round
 from hopsight.prober.tuning import (
     FALSE_QUEUE_CHANCE,
@@ -29,7 +32,7 @@ from hopsight.prober.tuning import (
     TIMED_KEPT,
     TIMING_S,
 )
-from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards
+from hopsight.topology.graph import LOWER, NONE, UPPER, port_towards, ports_of
 from hopsight.topology.renumbering import Renumbering, carry, renumbered
 from hopsight.topology.routes import MAX_HOPS
 from hopsight.wire.tokens import slot_of
@@ -63,6 +66,8 @@ class Delays:
         self._next_slice, self._timed_at = 0, 0.0
         self._sample.begin(self._sample.counts["stride"].item() or FIRST_STRIDE)
         self._quick_s, self._racks = 0.0, range(0)  # no loopback that came home sooner can have waited in a queue
+        self.pauses = Pauses(site, flights.lags) if site.probing.has_lossless else None
+        self._last: DelayReport | None = None
 
     def take_over(self, old: "Delays", change: Renumbering, racks: range) -> None:
         """From the one for the last version of the topology. `racks` are this prober's now."""
@@ -77,6 +82,9 @@ class Delays:
         self._slices, self._first_reply, self._totals = old._slices, old._first_reply, old._totals
         self._next_slice, self._timed_at = old._next_slice, old._timed_at
         self._quick_s, self._racks = old._quick_s, racks
+        if self.pauses and old.pauses:
+            self.pauses.take_over(old.pauses, change, racks)
+            self._last = old._last
 
     def follow(self, rounds: Iterable[Round], next_slice: int, due_at: float, pace: float, now: float) -> None:
         """Call it after each attempt to send a slice, with the time at which that began."""
@@ -118,12 +126,24 @@ class Delays:
         p50_s, p99_s = (np.where(is_known, _quantile_s(below, share), np.nan) for share in (0.5, 0.99))
         shares = np.minimum(FADE, TIMED_KEPT / timed.clip(1)) * (racks == self._racks)
         counts *= shares[..., None]
-        kept[:], self._racks, queues = counts, racks, self._queues(since)
+        kept[:], self._racks, (queues, paused) = counts, racks, self._queues(since)
+        found = self.pauses.found if self.pauses else []
         if (looped := np.cumsum(self._counts[-1].sum(axis=0)))[-1] >= LEAST_TIMED:
             self._quick_s, self._counts[-1] = float(_quantile_s(looped, 0.01)) + QUEUE_S / 2, 0
-        return DelayReport(self._site.fabric.fingerprint, racks.start, p50_s, p99_s, queues)
+        self._last = DelayReport(self._site.fabric.fingerprint, racks.start, p50_s, p99_s, queues, (*paused, *found))
+        return self._last
 
-    def _queues(self, since: float) -> list[StandingQueue]:
+    def news(self) -> DelayReport | None:
+        """The last report again, if the pauses at servers' ports have changed since. Those do not wait for the next."""
+        if not (self.pauses and (last := self._last)):
+            return None
+        pauses = (*(pause for pause in last.pauses if not pause.address), *self.pauses.found)
+        if pauses == last.pauses:
+            return None
+        self._last = replace(last, pauses=pauses)
+        return self._last
+
+    def _queues(self, since: float) -> tuple[list[StandingQueue], list[Pause]]:
         """The control for a port is that each other port of a late loopback has since passed a quick one."""
         totals, late = self._totals[0], self._witnesses[self._witnesses["at"] > since]
         by_chance = math.log(FALSE_QUEUE_CHANCE) / math.log(
@@ -136,7 +156,7 @@ class Delays:
         state = self._ports[suspect, late["traffic"]]
         is_alone = (suspect != NONE) & (~is_open | (ports == suspect[:, None])).all(axis=1)
         is_alone &= (state["late"] >= max(LEAST_LATE, by_chance)) & (late["at"] > state["first_late_at"] + STANDING_S)
-        site, found, named = self._site, [], suspect * self._site.classes + late["traffic"]
+        site, found, paused, named = self._site, [], [], suspect * self._site.classes + late["traffic"]
         each, times = np.unique(named[is_alone], return_counts=True)
         for one in each[times >= LEAST_WITNESSES].tolist():
             (port, queue), lag_s = (
@@ -144,12 +164,22 @@ class Delays:
                 np.quantile(late["lag_s"][is_alone & (named == one)], 0.25),
             )
             ends = {"switch": site.name_of(site.graph.owner[port]), "peer": site.name_of(site.graph.peer[port])}
-            found.append(
-                StandingQueue(
-                    **ends, traffic_class=[*site.probing.classes][queue], added_ms=round(1000 * float(lag_s), 1)
-                )
-            )
-        return found
+            name, added_ms = [*site.probing.classes][queue], round(1000 * float(lag_s), 1)
+            if self._begins_a_pause(port, queue):
+                paused.append(Pause(**ends, traffic_class=parts_of(name)[0], added_ms=added_ms))  # type: ignore[arg-type]
+            else:
+                found.append(StandingQueue(**ends, traffic_class=name, added_ms=added_ms))
+        return found, paused
+
+    def _begins_a_pause(self, port: int, queue: int) -> bool:
+        """Of a standing queue: whether its class is lossless, and since it began a quick loopback has passed its port
+        in the default class, and in its own class each port of the next switch that passed a late one."""
+        graph, began_at = self._site.graph, self._ports["first_late_at"][port, queue]
+        if not self.pauses or self.pauses.columns[queue] <= DEFAULT or graph.level[graph.peer[port]] < 0:
+            return False
+        beyond = self._ports[ports_of(graph, graph.peer[port]), queue]
+        is_default_quick = (self._ports["quick_at"][port, self.pauses.columns == DEFAULT] > began_at).any()
+        return bool(is_default_quick and ((beyond["late"] == 0) | (beyond["quick_at"] > began_at)).all())
 
 
 def _quantile_s(below: np.ndarray, share: float) -> np.ndarray:

@@ -14,6 +14,7 @@ from hopsight.repair.happenings import is_in_service, within
 from hopsight.repair.labels import NO_IPV6, Labels, Selection
 from hopsight.repair.parts import SHUT
 from hopsight.repair.paths import Paths
+from hopsight.repair.pauses import PAUSE
 from hopsight.repair.recorder import Seen
 from hopsight.repair.schema import BetweenReport, Event, Gap, NicReport
 from hopsight.repair.slow_racks import LEAST_EXCESS_S, LEAST_RATIO, SLOW_RACK
@@ -24,7 +25,7 @@ from hopsight.topology.names import interface_of_nic
 from hopsight.topology.unprobed import LINKS_LOST, PORTS_LOST
 
 MOST_EVENTS, MOST_NICS, MOST_NAMES = 200, 10, 20
-UNLOCATED = "ambiguous_loss", "unobserved_loss", "slow_replies", "standing_queue", SLOW_RACK
+UNLOCATED = "ambiguous_loss", "unobserved_loss", "slow_replies", "standing_queue", SLOW_RACK, PAUSE
 UNRECORDED_S = 0.01  # less is rounding
 LEADS = {
     "network": "Very likely. An alert names one of their own ports, one of their ToRs, or its uplink.",
@@ -138,7 +139,8 @@ def _doubts_about_links(paths: Paths, seen: Seen, found: list[Happening]) -> lis
 
 def _urgency(happening: Happening) -> tuple:
     is_trouble = happening.kind in (*UNLOCATED, *host_notices.PORT_TROUBLE)
-    return happening.source != "alert", happening.kind != "critical", not is_trouble, -happening.spans[-1][1]
+    sort = (not is_trouble) - (happening.kind == PAUSE)
+    return happening.source != "alert", happening.kind != "critical", sort, -happening.spans[-1][1]
 
 
 def _trouble(paths: Paths, found: list[Happening], nics: list[NicReport]) -> str | None:
@@ -175,7 +177,7 @@ def _nics(paths: Paths, seen: Seen, found: list[Happening]) -> tuple[list[NicRep
 
     def report(at: int) -> NicReport:
         nic, (happening, loss) = int(paths.nics[at]), named.get(at, (None, None))
-        trouble = happening and (happening.kind if happening.source == "notice" else happening.source)
+        trouble = happening and (happening.kind if happening.source in ("notice", "queue") else happening.source)
         return NicReport(
             host=fabric.nic_host[nic],
             address=address_text(fabric, fabric.nic_address[nic]),

@@ -1,15 +1,21 @@
 """The probers' round trips, joined into one table for the fleet."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Self
 
 import numpy as np
 
-from hopsight.base.repairs import DelayReport, StandingQueue
+from hopsight.base.config import Probing
+from hopsight.base.repairs import DelayReport, Pause, StandingQueue
 from hopsight.ledger.repairs import delays
 from hopsight.ledger.repairs.happening import Happening
+from hopsight.plan.classes import class_names, parts_of
+from hopsight.repair.pauses import Spread, joined, of_pauses
 from hopsight.repair.schema import DelayTable
+from hopsight.repair.slow_racks import SlowRacks
 from hopsight.status.coverage import Picture
+from hopsight.topology.fabric import Fabric
 from hopsight.topology.graph import NONE
 from hopsight.topology.renumbering import carry
 
@@ -21,11 +27,16 @@ STANDING_QUEUE = "standing_queue"
 class Delays:
     """One thread calls `take`, and any may read. Times are on this process's monotonic clock."""
 
-    def __init__(self, classes: Sequence[str]) -> None:
-        self.classes, self._read_at = classes, -math.inf
+    def __init__(self, classes: Sequence[str], lossless: Sequence[str] = ()) -> None:
+        self.classes, self._read_at, self._lossless, self._spread = classes, -math.inf, [*lossless], Spread(lossless)
         self._reports: dict[str, tuple[int, float, DelayReport]] = {}  # each with its revision, and its least age
         self._racks: dict[int, list[str]] = {}  # their names, in each of the last topologies that were shown
         self._numbered: tuple[object, dict[str, int]] = None, {}  # the last of those, and its racks' numbers
+        self._held_at: dict[tuple[str, str], float] = {}  # by class and switch, when it last had a pause
+
+    @classmethod
+    def of(cls, probing: Probing, fabric: Fabric) -> Self:
+        return cls(class_names(probing, fabric), [name for name, it in probing.classes.items() if it.lossless])
 
     def take(self, records: dict[str, tuple[int, bytes]], asked_at: float) -> None:
         """A record is known only to be younger than the last reading that lacked it."""
@@ -63,7 +74,35 @@ class Delays:
         table[:, [number[name] for name in overloaded & number.keys()]] = np.nan
         return table
 
+    def pauses(self, picture: Picture, now: float) -> list[Pause]:
+        """The report of a port that only passed a pause on can outlast that of the port where it began."""
+        pauses = [pause for report, _ in self._fresh(picture, now) for pause in report.pauses]
+        held_at = {key: at for key, at in self._held_at.items() if now - at < FRESH_S}
+        self._held_at = held_at = held_at | {(pause.traffic_class, pause.switch): now for pause in pauses}
+        return joined((pause for pause in pauses if pause.switch in picture.fabric.number), held_at)
+
     def queues(self, picture: Picture, now: float) -> list[StandingQueue]:
+        """Without those that may have spread from a pause."""
+        paused = {pause.traffic_class for pause in self.pauses(picture, now)}
+        return [queue for queue in self._all_queues(picture, now) if parts_of(queue.traffic_class)[0] not in paused]
+
+    def happenings(
+        self, picture: Picture, others: Iterable[Happening], slow_racks: SlowRacks, span: list[float], now: float
+    ) -> Iterator[Happening]:
+        """The `others`; and the pauses, standing queues and slow racks, as having held for that `span` of wall time."""
+        slow = list[tuple[str | None, Happening]]()
+        for other in others:
+            if self._lossless and other.kind == "slow_replies":
+                slow.append((None, other))
+            else:
+                yield other
+        slow += [(queue.traffic_class, _of_queue(queue, span)) for queue in self._all_queues(picture, now)]
+        racks = slow_racks.happenings(picture.fabric, self.seconds(picture, now), *span)
+        slow += [(slow_racks.class_of(rack), rack) for rack in racks]
+        yield from of_pauses(pauses := self.pauses(picture, now), *span)
+        yield from self._spread.marked(slow, pauses, now)
+
+    def _all_queues(self, picture: Picture, now: float) -> list[StandingQueue]:
         queues = (queue for report, _ in self._fresh(picture, now) for queue in report.queues)
         kept = (q for q in queues if q.switch in picture.fabric.number or q.switch in picture.fabric.prober_names)
         found = {(q.switch, q.peer, q.traffic_class): q for q in kept}
@@ -74,11 +113,17 @@ class Delays:
         p50_ms, p99_ms = (dict(zip(self.classes, np.ma.masked_invalid(each).T.tolist(), strict=True)) for each in in_ms)
         racks, pods = fabric.names[fabric.first_tor :], fabric.pods[fabric.first_tor :]
         return DelayTable(
-            stale=picture.stale, racks=racks, pods=pods, p50_ms=p50_ms, p99_ms=p99_ms, queues=self.queues(picture, now)
+            stale=picture.stale,
+            racks=racks,
+            pods=pods,
+            p50_ms=p50_ms,
+            p99_ms=p99_ms,
+            queues=self.queues(picture, now),
+            lossless=self._lossless,
+            pauses=self.pauses(picture, now),
         )
 
 
-def of_queues(queues: list[StandingQueue], since: float, now: float) -> Iterator[Happening]:
-    for queue in queues:
-        tag, places = f"{queue.peer}/{queue.traffic_class}", [(queue.switch, queue.peer, None, None)]
-        yield Happening("queue", queue.switch, tag, STANDING_QUEUE, queue.sentence, [[since, now]], places)
+def _of_queue(queue: StandingQueue, span: list[float]) -> Happening:
+    tag, places = f"{queue.peer}/{queue.traffic_class}", [(queue.switch, queue.peer, None, None)]
+    return Happening("queue", queue.switch, tag, STANDING_QUEUE, queue.sentence, [span], places)

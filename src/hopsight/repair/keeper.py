@@ -30,7 +30,7 @@ from hopsight.ledger.repairs.works import read_works
 from hopsight.plan.classes import class_names
 from hopsight.repair import absences, happenings, members
 from hopsight.repair.clocks import is_shared, of_clock
-from hopsight.repair.delays import Delays, of_queues
+from hopsight.repair.delays import Delays
 from hopsight.repair.gnmi import cables
 from hopsight.repair.gnmi.watch import POWER_S, WORDS_S, SwitchWatch
 from hopsight.repair.held_back import Holds, is_held_back, since_its_end_s
@@ -63,7 +63,7 @@ class RepairKeeper:
         self._etcd, self._tracker, self._node = ledger.etcd, tracker, node
         self._relapses, self._probing = Relapses(ledger, tracker), config.probing
         self._timeline, self.label_store = TimelineStore(ledger.etcd), LabelStore(ledger.etcd)
-        self.recorder, self.delays = Recorder(self._timeline), Delays(class_names(config.probing, tracker.fabric))
+        self.recorder, self.delays = Recorder(self._timeline), Delays.of(config.probing, tracker.fabric)
         self.slow_racks = SlowRacks(self.delays.classes)
         self.first_labels, self.forget_labels = partial(first_labels, ledger.etcd), partial(forget_labels, ledger.etcd)
         self.stored_labels = partial(stored_labels, ledger.etcd)
@@ -186,10 +186,8 @@ class RepairKeeper:
         return now
 
     def besides_alerts(self, picture: Picture, since: float, now: float) -> Iterator[Happening]:
-        yield from happenings.of_picture(picture, self.works, since, now)
-        yield from of_queues(self.delays.queues(picture, time.monotonic()), since, now)
-        seconds = self.delays.seconds(picture, time.monotonic())
-        yield from self.slow_racks.happenings(picture.fabric, seconds, since, now)
+        others = happenings.of_picture(picture, self.works, since, now)
+        yield from self.delays.happenings(picture, others, self.slow_racks, [since, now], time.monotonic())
 
     def at_present(self, picture: Picture, now: float) -> list[Happening]:
         """As `besides_alerts`. Questions share the answer for as long as their picture and the maintenance stand."""
@@ -238,7 +236,7 @@ class RepairKeeper:
 
     def _read_delays(self) -> None:
         if (classes := class_names(self._probing, self._tracker.fabric)) != self.delays.classes:
-            self.delays, self.slow_racks = Delays(classes), SlowRacks(classes)
+            self.delays, self.slow_racks = Delays.of(self._probing, self._tracker.fabric), SlowRacks(classes)
         asked_at = time.monotonic()
         self.delays.take(delays.read(self._etcd), asked_at)
 

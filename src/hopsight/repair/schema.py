@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from pydantic import BaseModel, Field, model_validator
 
-from hopsight.base.repairs import LABEL_PATTERN, StandingQueue
+from hopsight.base.repairs import LABEL_PATTERN, Pause, StandingQueue
 from hopsight.ledger.repairs.happening import Happening
 from hopsight.status.schema import Signature, Stale
 
@@ -64,7 +64,9 @@ class LabelReport(BaseModel):
 
 
 class Event(BaseModel):
-    source: str = Field(description="alert, notice, maintenance, queue, a rule on probing, or an api node's clock")
+    source: str = Field(
+        description="alert, notice, maintenance, queue, spread, a rule on probing, or an api node's clock"
+    )
     kind: str = Field(description="an alert's severity, or `mitigated`; or a notice's kind")
     switch: str
     seq: int | None = Field(description="of an alert's firing event")
@@ -155,6 +157,8 @@ class DelayTable(BaseModel):
     p50_ms: dict[str, list[float | None]] = Field(description="for each class, of each rack; null if it is not known")
     p99_ms: dict[str, list[float | None]]
     queues: list[StandingQueue]
+    lossless: list[str] = Field([], description="the classes in which pauses are looked for")
+    pauses: list[Pause] = []
 
 
 class PortState(BaseModel):

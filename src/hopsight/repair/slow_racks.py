@@ -20,6 +20,9 @@ class SlowRacks:
         self._classes = classes
         self._known: dict[tuple[str, int], tuple[float, str]] = {}  # by ToR and class: when it last was slow, and how
 
+    def class_of(self, happening: Happening) -> str:
+        return self._classes[int(happening.tag.partition("/")[2])]
+
     def happenings(self, fabric: Fabric, seconds: np.ndarray, since: float, now: float) -> list[Happening]:
         """`seconds` is as from `Delays.seconds`. A rack is held against the median rack, and its own quickest class."""
         p50_s, p99_s = seconds

@@ -8,10 +8,10 @@ from typing import Any, cast
 import numpy as np
 
 from hopsight.base.repairs import Verification, Work
+from hopsight.cluster.messages import LedgerClient
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.repairs.stretch import SWITCH
 from hopsight.ledger.repairs.timeline import TimelineStore
-from hopsight.prober.errands import Errands
 from hopsight.prober.prober import Prober
 from hopsight.repair import between, drains, happenings, verify_doubts
 from hopsight.repair.absences import absences, mitigations
@@ -28,7 +28,6 @@ from hopsight.repair.verify_verdict import judge
 from hopsight.repair.wiring import NotFound, Place, Wiring
 from hopsight.status.coverage import Picture
 from hopsight_lab.scenario.schema import Scenario
-from hopsight_lab.sim.nodes import Letters
 from hopsight_lab.sim.simulation import ZERO, Simulation
 from hopsight_lab.sim.topologies import Tick
 
@@ -118,12 +117,5 @@ class Desk(Simulation):
     def _length_s(self) -> float:
         return self.scenario.duration
 
-    def _tick_of(self, prober: Prober, name: str) -> Tick:
-        errands = Errands(name, self)
-
-        def tick(received: Letters) -> float:
-            due_at = prober.tick(received)
-            errands.tick(prober, self._agenda.now)
-            return due_at
-
-        return tick
+    def _tick_of(self, prober: Prober, name: str, ledger_client: LedgerClient | None) -> Tick:
+        return super()._tick_of(prober, name, self)

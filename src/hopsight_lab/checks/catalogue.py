@@ -14,6 +14,7 @@ from hopsight_lab.checks import (
     ordering,
     outcomes,
     paging,
+    pauses,
     precision,
     staleness,
 )
@@ -53,11 +54,13 @@ PROMISES: dict[str, tuple[Check, ...]] = {
         precision.no_fault_hidden,
         precision.listed_links_true,
         precision.unlocated_loss_true,
+        pauses.pauses_true,
     ),
     "3. host overload raises no switch alert": (hosts.no_host_alerts,),
     "4. loss is alerted in time, and the unwatched is not healthy": (
         detection.alerts_in_time,
         detection.every_fault_alerted,
+        pauses.pauses_in_time,
         detection.no_false_all_clear,
         detection.no_all_clear_between_spells,
         detection.alerts_resolve,

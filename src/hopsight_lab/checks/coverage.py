@@ -191,6 +191,8 @@ def _disturbed(record: Record, episode: Episode) -> frozenset[str]:
         is_out = spec.rate > QUIET_RATE
     elif spec.kind in ("host_off", "host_firewall"):
         is_out = spec.rack is not None and spec.share >= 0.5
+    elif spec.kind == "pfc_storm":
+        is_out = False
     else:  # a fabric always has some conditions, and must be watched in spite of them
         is_out = spec.kind in ("switch_off", "maintenance") or spec.kind not in CONDITIONS
     return episode.ends if is_out else frozenset()
@@ -210,6 +212,8 @@ def _starved(record: Record, episode: Episode) -> frozenset[str]:
     everything = frozenset(record.layout.switches)
     if episode.spec.kind in ("decap_limit", "mirror_mtu"):
         return record.layout.around(episode.switches)
+    if episode.spec.kind == "pfc_storm":
+        return record.layout.held_by(episode.spec)
     most_are_silent = episode.spec.kind == "host_firewall" and episode.spec.share >= 0.5
     if (isinstance(episode.spec, HostTrouble) or most_are_silent) and episode.spec.rack:
         if 2 * len(episode.switches) >= len(record.layout.tiers["tor"]):

@@ -105,6 +105,8 @@ def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
     if spec.kind == "congestion" and spec.queue_ms >= LONG_QUEUE_MS:
         behind = episode.switches.union(*map(layout.below, episode.switches))
         notices |= {("slow_replies", tor) for tor in behind.intersection(layout.tiers["tor"])}
+    if spec.kind == "pfc_storm":
+        notices |= {("slow_replies", tor) for tor in layout.held_by(spec).intersection(layout.tiers["tor"])}
     if (episode in record.faults or spec.kind == "switch_off") and spec.switch in layout.only_switch_of:
         # The notice names that switch too, or says only that no reply reaches the prober.
         notices.add(("prober_loss", layout.only_switch_of[spec.switch]))

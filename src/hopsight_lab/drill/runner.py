@@ -101,7 +101,7 @@ class _Drill:
         cluster, sample, launched_at = self._cluster, self._scenario.record.sample, time.time()
         with ThreadPoolExecutor(len(self._scenario.events) + 3) as pool, cluster:
             try:
-                with Watchers(cluster.new_client, self._out, sample):
+                with Watchers(cluster.new_client, self._out, sample, self._scenario.lossless):
                     cluster.wait_until_ready(lambda missing: self._progress(f"waiting for {missing}", 0))
                     ready_after_s = time.time() - launched_at
                     cluster.nodes.checkout = None

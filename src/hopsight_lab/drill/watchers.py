@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import IO, Any, Self
@@ -18,7 +19,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from hopsight.api.client import RETRY_PAUSE_S, ApiUnavailable, Client, Refused, WentBack
+from hopsight.api.repair.client import RepairClient
 from hopsight.base.records import AlertEvent
+from hopsight.repair.pauses import PAUSE
 from hopsight_lab.record import files
 
 READING_EVERY_S = 1.0
@@ -32,13 +35,13 @@ Job = Callable[[Client, Path, int, threading.Event], None]
 class Watchers:
     """Follows alerts, outcomes and coverage into a record's folder, from entry to exit."""
 
-    def __init__(self, new_client: Callable[[], Client], folder: Path, sample: int) -> None:
-        self._arguments = new_client, folder, sample
+    def __init__(self, new_client: Callable[[], Client], folder: Path, sample: int, has_lossless: bool = False) -> None:
+        self._arguments, self._has_lossless = (new_client, folder, sample), has_lossless
         self._running: list[tuple[multiprocessing.process.BaseProcess, Connection]] = []
 
     def __enter__(self) -> Self:
         context = multiprocessing.get_context("spawn")
-        for job in (_watch_alerts, _watch_outcomes, _watch_coverage):
+        for job in (_watch_alerts, _watch_outcomes, partial(_watch_coverage, self._has_lossless)):
             ours, theirs = context.Pipe()
             process = context.Process(target=_work, args=(job, theirs, *self._arguments), daemon=True)
             process.start()
@@ -126,14 +129,19 @@ def _watch_outcomes(client: Client, folder: Path, sample: int, stop: threading.E
             file.add(page.table.append_column("seen_at", pa.array(np.full(len(page.table), time.time()))))
 
 
-def _watch_coverage(client: Client, folder: Path, _sample: int, stop: threading.Event) -> None:
+def _watch_coverage(has_lossless: bool, client: Client, folder: Path, _sample: int, stop: threading.Event) -> None:
     with (folder / files.COVERAGE).open("w") as coverage, (folder / files.COUNTERS).open("w") as counters:
         while not stop.wait(-time.monotonic() % READING_EVERY_S):
             with suppress(ApiUnavailable):
+                pauses = {"pauses": _pauses(client)} if has_lossless else {}
                 report = client.coverage()
-                _append(coverage, {"seen_at": time.time()} | report.model_dump())
+                _append(coverage, {"seen_at": time.time()} | report.model_dump() | pauses)
                 nodes = client.status().nodes
                 _append(counters, {"seen_at": time.time(), "nodes": nodes})
+
+
+def _pauses(client: Client) -> list[str]:
+    return [event.text for event in RepairClient(client).between(["*"]).events if event.kind == PAUSE]
 
 
 def _alert_row(event: AlertEvent) -> dict[str, Any]:

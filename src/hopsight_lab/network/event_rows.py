@@ -11,6 +11,7 @@ from hopsight_lab.scenario.conditions import (
     HostPolicer,
     InBandCopies,
     MirrorMtu,
+    PfcStorm,
     ProberLoss,
     ProcessorLimit,
     Rebalance,
@@ -34,6 +35,7 @@ KINDS = {
     "decap_limit": t.DECAP_LIMIT,
     "processor_limit": t.PROCESSOR_LIMIT,
     "congestion": t.CONGESTION,
+    "pfc_storm": t.CONGESTION,
     "rebalance": t.REBALANCE,
     "prober_loss": t.PROBER_LOSS,
     "host_jitter": t.HOST_JITTER,
@@ -74,6 +76,8 @@ def row_of(event: LabEvent, targets: Targets) -> dict[str, float]:
         case Congestion():
             fields = {"drop": event.drop, "queue_s": event.queue_ms / 1000, "queues": QUEUES[event.queue]}
             fields |= {"spells_per_s": 1000 / event.burst_ms, "rate": event.rate / event.drop}
+        case PfcStorm():  # a queue that is always full, and drops nothing
+            fields = {"rate": 1, "queues": QUEUES[event.queue]} | _delays((0.5 * event.hold_ms, 1.5 * event.hold_ms))
         case Rebalance():
             fields = {"every": event.every_ms / 1000}
         case ProberLoss():

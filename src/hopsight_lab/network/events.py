@@ -16,6 +16,7 @@ from hopsight_lab.scenario.conditions import PlannedWork
 from hopsight_lab.scenario.schema import Garbage, LabEvent, Scenario
 
 SHUTTING = ("host_off", "link_down", "switch_off")  # of two on one link, the later in this list is named as the cause
+HOLDING = ("congestion", "pfc_storm")  # these are at ports' queues
 
 
 class _Place(NamedTuple):
@@ -97,12 +98,12 @@ class Events:
         owners = self.targets.owners(links)
         traits = [(t.PORT_EVENTS, distinct(owners)), (t.LINK_EVENTS, distinct(owners[~self._is_to_host[links]]))]
         traits += [(TRAITS[event.kind], nodes)] if event.kind in TRAITS else []
-        return _Place(seed, nodes, links, np.searchsorted(nodes, owners if event.kind == "congestion" else []), traits)
+        return _Place(seed, nodes, links, np.searchsorted(nodes, owners if event.kind in HOLDING else []), traits)
 
     def _attach(self, index: int, kind: str, place: _Place) -> None:
         slots = np.zeros(0, np.int64) if kind in SHUTTING else self._take_slots(index, place.nodes)
         link_bits = (1 << slots[place.node_of_link]).astype(np.uint16)
-        if kind == "congestion":
+        if kind in HOLDING:
             self._tables.links["congested"][place.links] |= link_bits
         self._footprints[index] = _Footprint(kind, place, slots, link_bits)
         self._refresh(index, self._footprints[index], 1)

@@ -7,9 +7,9 @@ import numpy as np
 
 from hopsight.base.inputs import BadInput
 from hopsight.topology.fabric import Fabric
-from hopsight_lab.network.dataplane.tables import Tables
+from hopsight_lab.network.dataplane.tables import PROBER, Tables
 from hopsight_lab.network.wiring import link_rows, port_ends
-from hopsight_lab.scenario.conditions import Congestion, LinkDown, OnHosts, ProberLoss, SwitchOff
+from hopsight_lab.scenario.conditions import Congestion, LinkDown, OnHosts, PfcStorm, ProberLoss, SwitchOff
 from hopsight_lab.scenario.fabric_file import FabricFile
 from hopsight_lab.scenario.schema import Garbage, LabEvent, Shape, SwitchFault
 
@@ -36,6 +36,9 @@ class Targets:
         switches = self._switches(event.switch)
         if isinstance(event, Congestion):
             return switches, self._congested(event, switches, chance)
+        if isinstance(event, PfcStorm):
+            links = self._paused(event, int(switches[0]), chance)
+            return distinct(self.owners(links)), links
         if isinstance(event, LinkDown | SwitchOff):
             return switches, self._shut(event, int(switches[0]))
         return switches, NO_LINKS
@@ -102,6 +105,26 @@ class Targets:
         here, there, tier = self._owner[ports], self._peer[ports], self._nodes["tier"]
         that_way = ((tier[there] >= tier[here]) == (event.direction == "down")) | (event.direction == "any")
         return _share_of(self._link_rows(here[that_way], there[that_way]), event.share, chance)
+
+    def _paused(self, storm: PfcStorm, switch: int, chance: np.random.Generator) -> np.ndarray:
+        """The storm's own port, and hop by hop those whose traffic goes on by a paused one. A NIC has no queue here, so
+        the probes of one that is paused wait on their way to it instead, which gives the same round trips."""
+        tier, switches = self._nodes["tier"], len(self._fabric)
+        paused = last = {(switch, self.node_named(storm.peer, storm.switch))}
+        for _ in range(storm.hops):
+            feeding = set[tuple[int, int]]()
+            for here, ahead in last:
+                peers = self._peer[self._owner == here]
+                goes_on = (
+                    (peers != ahead) & (tier[peers] != PROBER) & (np.maximum(tier[peers], tier[ahead]) > tier[here])
+                )
+                feeding |= {(behind, here) for behind in peers[goes_on].tolist()}
+            ports = np.array(sorted(feeding - paused), np.int64).reshape(-1, 2)
+            of_switches = _share_of(ports[ports[:, 0] < switches], storm.share, chance)
+            of_hosts = _share_of(ports[ports[:, 0] >= switches], storm.hosts, chance)
+            last = {*map(tuple, of_switches.tolist())}
+            paused = paused | last | {*map(tuple, of_hosts[:, ::-1].tolist())}
+        return self._link_rows(*np.array(sorted(paused)).T)
 
     def _shut(self, event: LinkDown | SwitchOff, switch: int) -> np.ndarray:
         """Both ends of each link, though only a switch has rows."""

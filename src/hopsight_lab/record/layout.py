@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from hopsight_lab.scenario.conditions import PfcStorm
 from hopsight_lab.scenario.fabric_file import FabricFile
 from hopsight_lab.scenario.schema import Event, Shape
 
@@ -38,6 +39,10 @@ class Layout:
         """In the levels above and below it."""
         return [near for near in self._shape.linked(switch) if not self.are_side_by_side(switch, near)]
 
+    def partners_of(self, tor: str) -> list[str]:
+        """The ToRs with which it shares bonded servers."""
+        return [*self._partners.get(tor, ())]
+
     def are_side_by_side(self, switch: str, other: str | None) -> bool:
         """Of two that have a link: whether it is within one level."""
         return other in self._levels and self._levels[other] == self._levels[switch]
@@ -61,6 +66,15 @@ class Layout:
                 self._at_or_below[lower] = lower.union(*set(map(self.below, lower)))
             self._below[switch] = self._at_or_below[lower]
         return self._below[switch]
+
+    def held_by(self, storm: PfcStorm) -> frozenset[str]:
+        """The switches whose probes a storm can hold. One at a server stays in its pod for two hops."""
+        if not self.is_on_host_port(storm) or storm.hops > 2:
+            return frozenset(self.switches)
+        held = frozenset([storm.switch, *self.partners_of(storm.switch)])
+        for _ in range(storm.hops):
+            held = self.around(held)
+        return held
 
     def is_hostless(self, switch: str) -> bool:
         """Whether it is one of `switches`, and every rack at or below it is empty."""

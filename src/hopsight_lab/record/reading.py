@@ -75,7 +75,9 @@ def read_rows(path: Path) -> list[dict[str, Any]]:
 def _reading(row: dict[str, Any], zero: float) -> Reading:
     faulty, unobserved, partial = (frozenset(row[name]) for name in ("faulty", "unobserved", "partial"))
     caveats = (*row.get("untested", ()), *(notice["text"] for notice in row.get("notices", ())))
-    return Reading(row["seen_at"] - zero, faulty, unobserved, partial, caveats=caveats)
+    return Reading(
+        row["seen_at"] - zero, faulty, unobserved, partial, caveats=caveats, pauses=(*row.get("pauses", ()),)
+    )
 
 
 def _alert(row: dict[str, Any], zero: float) -> Alert:

@@ -168,6 +168,7 @@ class Reading:
     took_s: float = 0  # from the request to the answer
     lacks_ledger: bool = False  # the node said so
     unlisted: frozenset[str] = frozenset()  # the switches that its topology lacked. It says nothing of those
+    pauses: tuple[str, ...] = ()  # the words of each that `between` then listed for all hosts
 
     @property
     def asked_at(self) -> float:

@@ -107,6 +107,20 @@ class Congestion(Timed):
         return self.queue == "any"
 
 
+class PfcStorm(Timed):
+    """A server or a switch, the `peer`, keeps sending pause frames. They hold one queue, and drop nothing."""
+
+    kind: Literal["pfc_storm"]
+    switch: str
+    peer: str
+    hold_ms: float = Field(10, gt=0, le=100, description="the mean wait at a paused port; each has 0.5 to 1.5 of it")
+    hops: int = Field(2, ge=0, le=4, description="how far upstream it spreads from that port")
+    share: Chance = Field(1, description="of the switches' ports that feed a paused one, those that are paused too")
+    hosts: Chance = Field(0, description="the same of the servers' NICs")
+    queue: Literal["storage"] = "storage"
+    within: float = Field(10, gt=0)
+
+
 class Rebalance(Timed):
     kind: Literal["rebalance"]
     switch: str

@@ -24,6 +24,7 @@ from hopsight_lab.scenario.conditions import (
     LinkDown,
     MirrorMtu,
     OnHosts,
+    PfcStorm,
     PlannedWork,
     ProberLoss,
     ProbingRule,
@@ -337,7 +338,7 @@ class ProcessFailure(Timed):
 
 
 OtherGear = UniformDscp | InBandCopies | ProcessorLimit
-LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Condition | RealGear | OtherGear | Garbage
+LabEvent = SwitchFault | HostTrouble | MirrorTrouble | Condition | RealGear | OtherGear | PfcStorm | Garbage
 Event = Annotated[LabEvent | ProcessFailure | ProbingRule, Field(discriminator="kind")]
 
 
@@ -350,6 +351,7 @@ class Scenario(Strict):
     probe_budget: float | None = Field(None, gt=0)
     nic_cap: int = Field(Probing().nic_cap, gt=0)
     classes: list[Literal["default", "storage"]] = Field(["default"], min_length=1)
+    lossless: bool = Field(False, description="whether the system is told that the class `storage` is lossless")
     topology_mistakes: list[HostsSwapped] = []
     states_limits: bool = Field(False, description="whether the topology gives the limit of each `mirror_limit` event")
     topology_churn: Churn | None = None
@@ -364,6 +366,8 @@ class Scenario(Strict):
     @property
     def system_probing(self) -> Probing:
         classes = {name: CLASSES[name] for name in self.classes}
+        if self.lossless:
+            classes["storage"] = classes["storage"].model_copy(update={"lossless": True})
         return self.probing.model_copy(
             update={"budget": self.probe_budget, "nic_cap": self.nic_cap, "classes": classes}
         )
@@ -403,6 +407,12 @@ class Scenario(Strict):
         return self
 
     @model_validator(mode="after")
+    def _has_both_classes(self) -> Self:
+        if self.lossless and {*self.classes} != {*CLASSES}:
+            raise ValueError("lossless: needs `classes: [default, storage]`")
+        return self
+
+    @model_validator(mode="after")
     def _names_exist(self) -> Self:
         for glob in self.fabric.unmirrored:
             if not self.fabric.matching(glob):
@@ -434,10 +444,14 @@ class Scenario(Strict):
         """What an event names that this fabric or cluster does not have, as `field: problem`."""
         shape, processes = self.fabric, self.cluster.names()
         match event:
-            case SwitchFault() | LinkDown() | SwitchOff() | PlannedWork() if shape.matching(event.switch) != [
+            case SwitchFault() | LinkDown() | SwitchOff() | PlannedWork() | PfcStorm() if shape.matching(
                 event.switch
-            ]:
+            ) != [event.switch]:
                 return f"switch: no switch {event.switch}"
+            case PfcStorm(peer=peer) if peer not in shape.linked(event.switch) and not (
+                shape.has(peer) and shape.tier_of(peer) == "host" and event.switch in shape.racks_of(peer)
+            ):
+                return f"peer: {event.switch} has no link to a switch or host {peer}"
             case SwitchFault(peer=str(peer)) if not shape.has(peer) and peer not in processes[: self.cluster.probers]:
                 return f"peer: no switch, host or prober {peer}"
             case SwitchFault(direction="down", stage="egress") | SwitchFault(direction="up", stage="ingress") if (

@@ -15,6 +15,7 @@ from hopsight_lab.checks import (
     notices,
     ordering,
     paging,
+    pauses,
     precision,
     staleness,
 )
@@ -45,6 +46,7 @@ OF_STATEMENTS: list[Check] = [
     precision.no_fault_hidden,
     paging.growth_true,
     notices.notices_true,
+    pauses.pauses_true,
     detection.no_false_all_clear,
     detection.no_all_clear_between_spells,
     detection.no_unprobed_all_clear,
@@ -55,6 +57,7 @@ OF_STATEMENTS: list[Check] = [
 ]
 # These say that an answer was slow to come. Any other check that fails has found a wrong one.
 LATENESS = {"alerts_in_time", "notices_in_time", "outcomes_in_time", "healthy_when_quiet", "watched_after_return"}
+LATENESS |= {"pauses_in_time"}
 OF_THE_LAB = {check.__name__ for check in PROMISES["the drill was real"]}
 
 HOST_PORT, LINK = "host port", "link"

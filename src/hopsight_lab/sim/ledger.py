@@ -16,7 +16,9 @@ from hopsight.base.records import (
     Seal,
     epoch_of,
 )
+from hopsight.base.repairs import DelayReport, Verification
 from hopsight.ledger.remembered import Memory
+from hopsight.ledger.repairs import delays
 from hopsight_lab.sim.agenda import Agenda
 
 
@@ -37,6 +39,7 @@ class MemoryLedger:
         self._revisions: Counter[int] = Counter()  # of each cell's view
         self._memories: dict[int, bytes] = {}  # by cell
         self._owners: dict[int, Owner] = {}
+        self.delays: dict[str, tuple[int, bytes]] = {}  # as `delays.read` gives them
 
     def new_epoch(self, prober: str, used_up: int = 0) -> int:
         for previous in self._epochs.get(prober, ()):
@@ -102,6 +105,16 @@ class MemoryLedger:
 
     def members(self) -> dict[str, str]:
         return {}
+
+    def publish_delays(self, prober: str, report: DelayReport) -> None:
+        revision = 1 + max((revision for revision, _ in self.delays.values()), default=0)
+        self.delays[prober] = revision, delays.encode(report)
+
+    def is_short_of_room(self) -> bool:
+        return False
+
+    def exchange_verifications(self, sender: str, counts: object) -> list[Verification]:
+        return []
 
     def _later_term(self, owner: Owner | None) -> int:
         """That of the cell's owner, if it is not this one; or 0."""

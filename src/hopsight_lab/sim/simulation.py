@@ -10,13 +10,16 @@ import numpy as np
 from hopsight.analyzer.analyzer import Analyzer
 from hopsight.base.config import Promise, localizer_name
 from hopsight.base.records import Maintenance, Seal
-from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
+from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER, LedgerClient
 from hopsight.cluster.node import keep_freed_memory
 from hopsight.cluster.versions import Versions
+from hopsight.ledger.repairs.happening import Happening
 from hopsight.localizer.node import LocalizerNode
 from hopsight.plan.site import Site
+from hopsight.prober.errands import Errands
 from hopsight.prober.prober import Prober
 from hopsight.prober.rows import SLICE_S
+from hopsight.repair.pauses import PAUSE
 from hopsight.status import coverage as console
 from hopsight.status.mixed_views import MixedViews
 from hopsight.status.restricted import Restricted
@@ -31,6 +34,7 @@ from hopsight_lab.record.record import NULL, Alert, Episode, Reading, Record, Ru
 from hopsight_lab.scenario.conditions import PlannedWork, ProbingRule
 from hopsight_lab.scenario.schema import ProcessFailure, Scenario
 from hopsight_lab.sim.agenda import Agenda
+from hopsight_lab.sim.delays import DelayReader
 from hopsight_lab.sim.failures import Failures
 from hopsight_lab.sim.ledger import MemoryLedger
 from hopsight_lab.sim.nodes import Letters, SimulatedLedgerClient, SimulatedNode
@@ -60,6 +64,8 @@ class Simulation:
         self.seals: list[tuple[float, Seal]] = []  # each with its time from second 0
         self.ledger = MemoryLedger(self._agenda, lambda at, seal: self.seals.append((at - ZERO, seal)))
         self.noticed: set[tuple[str, str]] = set()  # the kind and switch of each notice so far
+        self._delay_reader = DelayReader(self.site, self.ledger) if scenario.lossless else None
+        self.delays: list[Happening] = []  # with a lossless class: the pauses, and all else that is slow, just now
         self._has_failures = any(isinstance(event, ProcessFailure) for event in scenario.events)
         self._failures = Failures(self._agenda, scenario.cluster, scenario.seed, self._start)
         self._ports = Ports(self._agenda, self._network, self._failures.links.is_open)
@@ -96,7 +102,8 @@ class Simulation:
         if name in self._network.probers:
             node, number = process(PROBER), self._network.probers.index(name)
             prober = Prober(site, number, SimulatedWire(ports, name), node, ledger_client(node), versions=versions)
-            serve(node, versions, self._tick_of(prober, name))
+            client = ledger_client(node) if self.scenario.lossless else None
+            serve(node, versions, self._tick_of(prober, name, client))
         else:
             node = process(ANALYZER)
             analyzer = Analyzer(site, partial(ports.receive, name), node, ledger_client(node), versions=versions)
@@ -107,9 +114,18 @@ class Simulation:
                 self.localizers[node.name] = cells
                 serve(node, versions, with_clock(cells.tick))
 
-    def _tick_of(self, prober: Prober, name: str) -> Tick:
-        """A subclass may give it its errands too."""
-        return prober.tick
+    def _tick_of(self, prober: Prober, name: str, ledger_client: LedgerClient | None) -> Tick:
+        """With a client of the ledger, it runs its errands too."""
+        if not ledger_client:
+            return prober.tick
+        errands = Errands(name, ledger_client)
+
+        def tick(received: Letters) -> float:
+            due_at = prober.tick(received)
+            errands.tick(prober, self._agenda.now)
+            return due_at
+
+        return tick
 
     def change_topology(self, at: float, *edits: Edit) -> None:
         """From then on the system's topology has these edits, and no others. The scenario needs a `topology_churn`."""
@@ -160,6 +176,8 @@ class Simulation:
                 alerting = [name for name, event in self.ledger.latest_alerts().items() if event.state != "resolved"]
                 restricted = Restricted.following(restricted, fabric, self.ledger.read_controls(), now)
                 picture = console.Picture(fabric, view, alerting, now, restricted=restricted)
+                if self._delay_reader:
+                    self.delays = self._delay_reader.happenings(picture, now)
                 watch(now - ZERO, picture)
             report = picture.report()
             notices = frozenset((notice.kind, notice.switch) for notice in report.notices)
@@ -167,7 +185,10 @@ class Simulation:
             faulty, unobserved, partly = map(frozenset, (report.faulty, report.unobserved, report.partial))
             caveats = (*report.untested, *(notice.text for notice in report.notices))
             unlisted = frozenset(self._wired).difference(fabric.names)
-            readings.append(Reading(second, faulty, unobserved, partly, notices, caveats, unlisted=unlisted))
+            pauses = tuple(happening.text for happening in self.delays if happening.kind == PAUSE)
+            readings.append(
+                Reading(second, faulty, unobserved, partly, notices, caveats, unlisted=unlisted, pauses=pauses)
+            )
             if is_over():
                 break
         return self._record(np.concatenate(truth), readings)

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from hopsight.api.web.schema import MapLink, MapNode, MapView, PortLine
-from hopsight.base.repairs import StandingQueue, Work
+from hopsight.base.repairs import Pause, StandingQueue, Work
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.repair.wiring import NotFound, Place, Wiring
 from hopsight.status.coverage import Picture
@@ -16,7 +16,7 @@ MOST_ABOVE = 16  # chosen: with more switches above a pod, those that link to th
 
 
 def link_states(
-    wiring: Wiring, picture: Picture, alerts: AlertState, works: Iterable[Work], queues: Iterable[StandingQueue]
+    wiring: Wiring, picture: Picture, alerts: AlertState, works: Iterable[Work], queues: Iterable[StandingQueue | Pause]
 ) -> dict[Place, str]:
     """Of the links about which anything is known. Each line overrides those before it."""
     states = {Place(work.switch, work.peer): "maintenance" for work in works if work.peer}

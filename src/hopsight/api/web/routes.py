@@ -117,6 +117,7 @@ async def overview(node: Node, views: Moment) -> Overview:
     health = await status(node)
     found = views.overview([*health.waiting_for, *health.troubles])
     found.queues = node.repairs.delays.queues(views.picture, time.monotonic())
+    found.pauses = node.repairs.delays.pauses(views.picture, time.monotonic())
     return found
 
 
@@ -145,7 +146,8 @@ def ports(node: Node, name: str) -> list[PortLine]:
 
 def _links(node: Node) -> tuple[Wiring, dict[Place, str]]:
     picture, repairs = node.tracker.picture(), node.repairs
-    wiring, queues = repairs.wiring(picture.fabric), repairs.delays.queues(picture, time.monotonic())
+    wiring, now = repairs.wiring(picture.fabric), time.monotonic()
+    queues = repairs.delays.queues(picture, now) + repairs.delays.pauses(picture, now)
     return wiring, maps.link_states(wiring, picture, node.tracker.alerts, repairs.works, queues)
 
 

@@ -6,7 +6,7 @@ from pydantic import BaseModel, Field
 
 from hopsight.base.inputs import Strict
 from hopsight.base.records import Either, Loss, Notice, Severity, Suspect
-from hopsight.base.repairs import StandingQueue
+from hopsight.base.repairs import Pause, StandingQueue
 from hopsight.repair.schema import Event
 from hopsight.status.schema import Lacking, Mitigated, Paused, Stale, State, SwitchCoverage, Untested
 
@@ -78,6 +78,7 @@ class Overview(BaseModel):
     alert_events: AlertEvents
     notices: list[Notice]
     queues: list[StandingQueue] = []
+    pauses: list[Pause] = []
     suspects: list[Suspect]
     untested: Untested
 

@@ -2,16 +2,22 @@
 
 import numpy as np
 
-from hopsight.base.repairs import DelayReport, StandingQueue
+from hopsight.base.repairs import DelayReport, Pause, StandingQueue
 from hopsight.ledger import codec, keys
 from hopsight.ledger.etcd.calls import Etcd, get_under, put
 
 
 def publish(etcd: Etcd, prober: str, report: DelayReport) -> None:
+    etcd.write(put(keys.named(keys.DELAY, prober), encode(report)), etcd.deadline())
+
+
+def encode(report: DelayReport) -> bytes:
     times = np.array([report.p50_s, report.p99_s], "<f4")
     fields = {"topology": report.topology, "first_rack": report.first_rack, "shape": times.shape}
-    value = codec.pack(**fields, times=times.tobytes(), queues=[queue.model_dump() for queue in report.queues])
-    etcd.write(put(keys.named(keys.DELAY, prober), value), etcd.deadline())
+    queues, pauses = (
+        [each.model_dump(exclude={"sentence"}) for each in found] for found in (report.queues, report.pauses)
+    )
+    return codec.pack(**fields, times=times.tobytes(), queues=queues, pauses=pauses)
 
 
 def read(etcd: Etcd) -> dict[str, tuple[int, bytes]]:
@@ -24,4 +30,5 @@ def decode(record: bytes) -> DelayReport:
     fields = codec.unpack(record)
     p50_s, p99_s = np.frombuffer(fields["times"], "<f4").reshape(fields["shape"])
     queues = [*map(StandingQueue.model_validate, fields["queues"])]
-    return DelayReport(fields["topology"], fields["first_rack"], p50_s, p99_s, queues)
+    pauses = tuple(map(Pause.model_validate, fields.get("pauses", ())))
+    return DelayReport(fields["topology"], fields["first_rack"], p50_s, p99_s, queues, pauses)

@@ -3,7 +3,7 @@
 from hopsight.base.jit import inner
 from hopsight.wire.layout import IPV4, IPV6, is_ipv6
 from hopsight.wire.octets import get8, mix
-from hopsight_lab.network.dataplane.dice import happens, is_in_burst
+from hopsight_lab.network.dataplane.dice import fraction, happens, is_in_burst
 from hopsight_lab.network.dataplane.tables import (
     ANY,
     DEFAULT_QUEUE,
@@ -104,6 +104,15 @@ def is_full(congestion, link, at):
 
 
 @inner
+def _paused_s(storm, link, at):
+    """Each port has a mean wait of its own. It stops and goes, so a packet waits from a half to one and a half times
+    that long, and none overtakes another."""
+    bits = mix(storm.seed + link)
+    mean_s = storm.least_delay + (storm.most_delay - storm.least_delay) * fraction(bits)
+    return mean_s * (1.5 - (at / mean_s + fraction(mix(bits))) % 1.0)
+
+
+@inner
 def pass_queue(net, here, link, queue):
     """The event whose full queue drops the packet at that port, or NONE. A full queue holds those that it keeps."""
     current, slots, slot = net.current[0], net.links[link].congested if has_events(net, link) else 0, 0
@@ -116,6 +125,8 @@ def pass_queue(net, here, link, queue):
                 if happens(net, congestion.drop):
                     return index
                 current.queued_s += congestion.queue_s
+                if congestion.most_delay:
+                    current.queued_s += _paused_s(congestion, link, current.wire_at + current.queued_s)
         slot += 1
     return NONE
 

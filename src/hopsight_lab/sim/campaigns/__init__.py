@@ -11,6 +11,7 @@ from hopsight_lab.sim.campaigns import (
     fleets,
     hard_cases,
     innocent,
+    lossless,
     operations,
     production,
     real_gear,
@@ -46,6 +47,7 @@ CAMPAIGNS: dict[str, Callable[[Random], Draft]] = {
     "probing-rules": operations.probing_rules,
     "ipv6": families.ipv6,
     "dual-stack": families.dual_stack,
+    "storms": lossless.storms,
 }
 
 

@@ -6,7 +6,7 @@ import { href, mark } from "./parts.js";
 
 export const MOST_DRAWN = 160; // as in maps.py
 export const LINK_STATES = {
-  critical: "Critical alert", warning: "Warning", shut: "Shut", maintenance: "In maintenance", queue: "Standing queue", notice: "Has a notice",
+  critical: "Critical alert", warning: "Warning", shut: "Shut", maintenance: "In maintenance", queue: "Standing queue or pause", notice: "Has a notice",
 };
 const WORST_FIRST = ["faulty", "warned", "unobserved", "partial", "healthy"], HEIGHT = 1000, MANY_LINKS = 100;
 

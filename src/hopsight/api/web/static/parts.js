@@ -73,6 +73,9 @@ export const partLink = (part, words = part) => h("a.name", { href: `#/repair?${
 export const queueRows = (queues) => h("ul.rows", queues.map((queue) => h("li", link("switch", queue.switch),
   h("div", `a standing queue towards ${queue.peer} holds the ${queue.traffic_class} class for about ${queue.added_ms} ms`))));
 
+export const pauseRows = (pauses) => h("ul.rows", pauses.map((pause) =>
+  h("li", pause.address ? link("host", pause.peer) : link("switch", pause.peer), h("div", pause.sentence))));
+
 export const listCard = (title, texts) => texts.length > 0 && card(title, h("ul.rows", texts.map((text) => h("li", capital(text)))));
 
 export const table = (heads, rows) => rows.length > 0 && h("table",

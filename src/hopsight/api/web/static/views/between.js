@@ -7,7 +7,7 @@ import { answer, card, eventRows, facts, labelLinks, link, links, listCard, quie
 import { capital, count, moment, percent } from "../words.js";
 import { PORT_NOTICES } from "./lookup.js";
 
-const TROUBLES = { ...PORT_NOTICES, alert: "An alert names it", rule: "A rule holds probes back from it" };
+const TROUBLES = { ...PORT_NOTICES, alert: "An alert names it", pause: "A pause holds it", rule: "A rule holds probes back from it" };
 
 const bound = (floor) => (floor < 1 ? `Under ${percent(floor)}` : "No bound");
 

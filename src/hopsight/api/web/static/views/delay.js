@@ -2,7 +2,7 @@
 
 import { fill, h } from "../dom.js";
 import { asked, hrefWith } from "../forms.js";
-import { card, href, link, queueRows, quiet, table } from "../parts.js";
+import { card, href, link, pauseRows, queueRows, quiet, table } from "../parts.js";
 
 const STEPS_MS = [0.1, 0.3, 1, 3, 10, 100], MOST_RACKS = 10, MOST_NAMED = 200;
 
@@ -29,9 +29,11 @@ function content(found, isStale) {
     h("section.card", h("div.heading", h("div.heading", tabs("class", classes), tabs("rank", ["p50", "p99"])), legend()),
       h(isNamed ? "ul.heat.named" : "ul.heat", [...Map.groupBy(racks, (rack) => rack.pod)].map(([pod, own]) =>
         h("li", h("span", pod && link("pod", pod)), h("div", own.map(cell)))))),
+    found.lossless.length > 0 && card("Pauses", pauseRows(found.pauses),
+      !found.pauses.length && quiet(slowest.length ? `None was found in ${found.lossless.join(" or ")}.` : "Unknown.")),
     h("div.columns",
       card("Standing queues", queueRows(found.queues), !found.queues.length && quiet(slowest.length ? "None was found." : "Unknown."),
-        quiet("A queue towards a server looks like that server's own delay, and shows only in its rack's round trips.")),
+        quiet("Outside a lossless class, a queue towards a server looks like that server's own delay, and shows only in its rack's round trips.")),
       card("The slowest racks", table(["Rack", "p50", "p99"], slowest.map((rack) => [link("switch", rack.name), ms(rack.p50), ms(rack.p99)])) || quiet("None is timed."))),
   ];
 }

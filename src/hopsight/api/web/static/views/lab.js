@@ -11,7 +11,7 @@ const FAULTS = {
   loss: "Drops packets", corruption: "Corrupts packets", blackhole: "Black-holes flows",
   switch_down: "Goes down", mirror_off: "Stops mirroring", link_down: "Its link is shut",
 };
-const KINDS = { ...FAULTS, host_stall: "Its servers' CPUs surge", congestion: "Its queues fill", host_off: "Is switched off" };
+const KINDS = { ...FAULTS, host_stall: "Its servers' CPUs surge", congestion: "Its queues fill", pfc_storm: "Is paused", host_off: "Is switched off" };
 
 const text = (name) => h("input", { name, required: true, spellcheck: "false", autocomplete: "off" });
 const number = (name, value, max) => h("input", { name, value, max, type: "number", min: 0, step: "any", required: true });

@@ -7,7 +7,7 @@ import { fill, h } from "../dom.js";
 import { hrefWith } from "../forms.js";
 import { fabricGrid } from "../grid.js";
 import { MOST_DRAWN, drawMap } from "../map.js";
-import { alertRows, card, isAboutHosts, link, links, mark, noticeRows, queueRows, quiet, untestedRows } from "../parts.js";
+import { alertRows, card, isAboutHosts, link, links, mark, noticeRows, pauseRows, queueRows, quiet, untestedRows } from "../parts.js";
 import { count } from "../words.js";
 
 const STATES = ["faulty", "unobserved", "partial", "healthy"];
@@ -83,7 +83,9 @@ export function overviewView() {
       !all.length && quiet(world.sighted ? "None." : "None that this page knows of."),
       lines.length < all.length && quiet(`The filters hide ${count(all.length - lines.length, "alert")}. `, h("a", { href: "#/" }, "Show all")));
     fill(gaps, blindSpots(world, groups, 12));
-    fill(hosts, suspectsCard(world), world.overview.queues.length > 0 && card("Standing queues", queueRows(world.overview.queues)), hostTrouble(world));
+    const { pauses = [], queues } = world.overview;
+    fill(hosts, suspectsCard(world), pauses.length > 0 && card("Pauses", pauseRows(pauses)),
+      queues.length > 0 && card("Standing queues", queueRows(queues)), hostTrouble(world));
     fabric.draw(world, groups);
   }
   const element = h("div", top, h("div.stack", open, h("div.columns", h("div.stack", hosts, gaps), h("div.stack", fabric.element))));

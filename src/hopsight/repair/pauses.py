@@ -1,0 +1,73 @@
+"""The probers' pauses as one list for the fleet, and the delay that may have spread from them. No I/O."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator
+from itertools import chain, islice
+
+from hopsight.base.repairs import Pause
+from hopsight.ledger.repairs.happening import Happening
+from hopsight.plan.classes import parts_of
+
+PAUSE = "pause"
+SPREAD = "spread"  # the source of delay that is on the timeline and in `between`, and is no warning of its own
+AWAITED_S = 15.0  # derived: a pause between two switches is named within so long of making a rack slow
+LINGERS_S = 90.0  # derived: a large fleet's p99 rests on the replies of about so long
+MOST_LISTED = 16  # chosen: other ports, for one pause
+
+
+def joined(pauses: Iterable[Pause], held: Collection[tuple[str, str]] = ()) -> list[Pause]:
+    """Of two reports of one port, the later stands. A switch whose own port is `held` in a class only passes that on.
+
+    A pause that has spread may have reached servers that send to its port, and their round trips look the same as that
+    port's. So each of those lists the others."""
+    by_port = {(it.traffic_class, it.switch, it.peer, it.address or ""): it for it in pauses}
+    first = [it for _, it in sorted(by_port.items()) if (it.traffic_class, it.peer) not in held]
+    groups = defaultdict[tuple[str, str | None], dict[str, None]](dict)  # links, by class and switch; None for any
+    for it in first:
+        groups[it.traffic_class, it.switch][it.link] = None
+        if it.has_spread or not it.address:
+            groups[it.traffic_class, None][it.link] = None
+
+    def with_others(pause: Pause) -> Pause:
+        alike = groups[pause.traffic_class, None if pause.has_spread else pause.switch] if pause.address else {}
+        unnamed = [link for link in pause.or_at if link not in alike]
+        listed = (*islice((link for link in chain(alike, unnamed) if link != pause.link), MOST_LISTED),)
+        unlisted = max(len(alike) - 1, 0) + len(unnamed) - len(listed)
+        return pause.model_copy(update={"or_at": listed, "or_at_more": unlisted})
+
+    return [*map(with_others, first)]
+
+
+def of_pauses(pauses: list[Pause], since: float, now: float) -> Iterator[Happening]:
+    for it in pauses:
+        tag, places = f"{PAUSE}/{it.address or it.peer}/{it.traffic_class}", [(it.switch, it.peer, it.address, None)]
+        yield Happening("queue", it.switch, tag, PAUSE, it.sentence, [[since, now]], places)
+
+
+class Spread:
+    """Keeps slow racks, slow replies and standing queues from being warnings while a pause may explain them.
+    Any thread may call it. Times are on this process's monotonic clock."""
+
+    def __init__(self, lossless: Iterable[str]) -> None:
+        self._lossless = {*lossless}
+        self._quiet_until: dict[tuple[str, str, str], float] = {}  # by the happening's key
+
+    def marked(self, delays: list[tuple[str | None, Happening]], pauses: list[Pause], now: float) -> list[Happening]:
+        """`delays` are each with its class, if that is known. What is slow in another class too is no pause's doing."""
+        causes, quiet_until = {key: it for it in reversed(pauses) for key in (it.traffic_class, None)}, {}
+        named = [(parts_of(name)[0] or name if name else None, delay) for name, delay in delays]
+        also_slow = {delay.places[0][:2] for name, delay in named if name and name not in self._lossless}
+
+        def marked(name: str | None, delay: Happening) -> Happening:
+            if not self._lossless or delay.places[0][:2] in also_slow:
+                return delay
+            cause = causes.get(name)
+            quiet_until[delay.key] = now + LINGERS_S if cause else self._quiet_until.get(delay.key, now + AWAITED_S)
+            if cause:
+                text = f"{delay.text}. It may have spread from the pause at {cause.link}"
+                return delay._replace(source=SPREAD, text=text)
+            return delay._replace(source=SPREAD) if now < quiet_until[delay.key] else delay
+
+        found = [marked(*each) for each in named]
+        self._quiet_until = quiet_until
+        return found
