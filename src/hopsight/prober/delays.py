@@ -21,6 +21,7 @@ from hopsight.prober.flight import Flights
 from hopsight.prober.pauses import DEFAULT, Pauses
 from hopsight.prober.rows import SLICE_S, SLICES_KEPT, STEPS_KEPT, Round
 from hopsight.prober.tuning import (
+    DELAY_REPORT_S,
     FALSE_QUEUE_CHANCE,
     LARGE_FLEET_TIMING_S,
     LEAST_LATE,
@@ -126,30 +127,30 @@ class Delays:
         p50_s, p99_s = (np.where(is_known, _quantile_s(below, share), np.nan) for share in (0.5, 0.99))
         shares = np.minimum(FADE, TIMED_KEPT / timed.clip(1)) * (racks == self._racks)
         counts *= shares[..., None]
-        kept[:], self._racks, (queues, paused) = counts, racks, self._queues(since)
-        found = self.pauses.found if self.pauses else []
+        kept[:], self._racks, (queues, pauses) = counts, racks, self._queues(since)
+        self._totals["late"] = self._totals["quick"] = 0
         if (looped := np.cumsum(self._counts[-1].sum(axis=0)))[-1] >= LEAST_TIMED:
             self._quick_s, self._counts[-1] = float(_quantile_s(looped, 0.01)) + QUEUE_S / 2, 0
-        self._last = DelayReport(self._site.fabric.fingerprint, racks.start, p50_s, p99_s, queues, (*paused, *found))
+        self._last = DelayReport(self._site.fabric.fingerprint, racks.start, p50_s, p99_s, queues, pauses)
         return self._last
 
-    def news(self) -> DelayReport | None:
-        """The last report again, if the pauses at servers' ports have changed since. Those do not wait for the next."""
+    def news(self, now: float) -> DelayReport | None:
+        """The last report again, if the pauses have changed since. Those do not wait for the next."""
         if not (self.pauses and (last := self._last)):
             return None
-        pauses = (*(pause for pause in last.pauses if not pause.address), *self.pauses.found)
+        queues, pauses = self._queues(now - DELAY_REPORT_S)
         if pauses == last.pauses:
             return None
-        self._last = replace(last, pauses=pauses)
+        self._last = replace(last, queues=queues, pauses=pauses)
         return self._last
 
-    def _queues(self, since: float) -> tuple[list[StandingQueue], list[Pause]]:
-        """The control for a port is that each other port of a late loopback has since passed a quick one."""
+    def _queues(self, since: float) -> tuple[list[StandingQueue], tuple[Pause, ...]]:
+        """The standing queues, and all pauses. The control for a port is that each other port of a late loopback has
+        since passed a quick one."""
         totals, late = self._totals[0], self._witnesses[self._witnesses["at"] > since]
         by_chance = math.log(FALSE_QUEUE_CHANCE) / math.log(
             (totals["late"] + 1) / (totals["late"] + totals["quick"] + 2)
         )
-        totals["late"] = totals["quick"] = 0
         ports, traffic = late["ports"], late["traffic"][:, None]
         is_open = (ports != NONE) & (self._ports["quick_at"][ports, traffic] < late["at"][:, None])
         suspect = np.where(is_open, ports, NONE).max(axis=1, initial=NONE)
@@ -169,7 +170,7 @@ class Delays:
                 paused.append(Pause(**ends, traffic_class=parts_of(name)[0], added_ms=added_ms))  # type: ignore[arg-type]
             else:
                 found.append(StandingQueue(**ends, traffic_class=name, added_ms=added_ms))
-        return found, paused
+        return found, (*paused, *(self.pauses.found if self.pauses else ()))
 
     def _begins_a_pause(self, port: int, queue: int) -> bool:
         """Of a standing queue: whether its class is lossless, and since it began a quick loopback has passed its port

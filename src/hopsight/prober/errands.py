@@ -24,7 +24,7 @@ class Errands:
         if now >= self._reported_at + DELAY_REPORT_S and (report := prober.delay_report(self._reported_at)):
             self._ledger_client.ask("publish_delays", self._name, report, then=lambda _: None)
             self._reported_at = now
-        elif report := prober.delay_news():
+        elif report := prober.delay_news(now):
             self._ledger_client.ask("publish_delays", self._name, report, then=lambda _: None)
         self._ledger_client.ask("is_short_of_room", then=partial(_take_room, prober))
         self._asked_at, self._is_asking, counts = now, True, prober.verifier.counts()

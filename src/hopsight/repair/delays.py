@@ -36,7 +36,8 @@ class Delays:
 
     @classmethod
     def of(cls, probing: Probing, fabric: Fabric) -> Self:
-        return cls(class_names(probing, fabric), [name for name, it in probing.classes.items() if it.lossless])
+        lossless = (parts_of(name)[0] for name, traffic in probing.classes.items() if traffic.lossless)
+        return cls(class_names(probing, fabric), [*dict.fromkeys(lossless)])
 
     def take(self, records: dict[str, tuple[int, bytes]], asked_at: float) -> None:
         """A record is known only to be younger than the last reading that lacked it."""

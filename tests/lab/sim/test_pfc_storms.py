@@ -50,7 +50,7 @@ def test_stalled_and_slow_hosts_name_no_port():
 
 
 def test_a_storm_from_a_switch_names_the_port_that_faces_it():
-    _, warned = run(15, STORM | {"switch": "leaf-0-0", "peer": "tor-0-0", "within": 13})
+    _, warned = run(15, STORM | {"switch": "leaf-0-0", "peer": "tor-0-0"})
     assert warned == {("pause", "leaf-0-0", "tor-0-0")}
 
 
