@@ -55,10 +55,20 @@ def test_a_storm_is_one_warning_and_between_reports_it_to_its_own_host_and_to_th
 
 def test_delay_that_no_pause_explains_is_warned_of_all_the_same(scene):
     node = Node(scene)
-    assert node.warnings(1, np.s_[4], pause("tor-0-0:host-0-0-1")) == {("pause", "tor-0-0"), ("slow_rack", "tor-1-1")}
+    storm = pause("tor-0-0:host-0-0-1", has_spread=True)
+    assert node.warnings(1, np.s_[1], storm) == {("pause", "tor-0-0"), ("slow_rack", "tor-0-1")}  # in both classes
+    node.warnings(2, np.s_[4, 1], storm)
+    assert node.warnings(3 + AWAITED_S, np.s_[4, 1], storm) == {("pause", "tor-0-0"), ("slow_rack", "tor-1-1")}
+    assert node.warnings(4 + AWAITED_S, np.s_[:, 1], storm) == {("pause", "tor-0-0")}
     node = Node(scene)
     assert not node.warnings(1, np.s_[0, 1]) and node.between("tor-0-0").verdict == "maybe"
     assert node.warnings(2 + AWAITED_S, np.s_[0, 1]) == {("slow_rack", "tor-0-0"), ("standing_queue", "spine-0-0")}
+
+
+def test_delay_is_not_put_down_to_the_first_of_several_pauses(scene):
+    node = Node(scene)
+    node.warnings(1, POD, *(pause(f"tor-0-0:host-0-0-{host}", has_spread=True) for host in (0, 1)))
+    assert all(event.text.endswith("one of 2 pauses") for event in node.between("host-0-1-0", "host-0-2-0").events)
 
 
 def test_ports_that_round_trips_cannot_tell_apart_list_each_other():

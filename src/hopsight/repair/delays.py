@@ -11,7 +11,7 @@ from hopsight.base.repairs import DelayReport, Pause, StandingQueue
 from hopsight.ledger.repairs import delays
 from hopsight.ledger.repairs.happening import Happening
 from hopsight.plan.classes import class_names, parts_of
-from hopsight.repair.pauses import Spread, joined, of_pauses
+from hopsight.repair.pauses import Delay, Spread, joined, of_pauses
 from hopsight.repair.schema import DelayTable
 from hopsight.repair.slow_racks import SlowRacks
 from hopsight.status.coverage import Picture
@@ -91,7 +91,7 @@ class Delays:
         self, picture: Picture, others: Iterable[Happening], slow_racks: SlowRacks, span: list[float], now: float
     ) -> Iterator[Happening]:
         """The `others`; and the pauses, standing queues and slow racks, as having held for that `span` of wall time."""
-        slow = list[tuple[str | None, Happening]]()
+        slow = list[Delay]()
         for other in others:
             if self._lossless and other.kind == "slow_replies":
                 slow.append((None, other))
@@ -101,7 +101,7 @@ class Delays:
         racks = slow_racks.happenings(picture.fabric, self.seconds(picture, now), *span)
         slow += [(slow_racks.class_of(rack), rack) for rack in racks]
         yield from of_pauses(pauses := self.pauses(picture, now), *span)
-        yield from self._spread.marked(slow, pauses, now)
+        yield from self._spread.marked(picture.fabric, slow, pauses, now)
 
     def _all_queues(self, picture: Picture, now: float) -> list[StandingQueue]:
         queues = (queue for report, _ in self._fresh(picture, now) for queue in report.queues)
