@@ -1,5 +1,5 @@
 # For `promtool test rules`.
-rule_files: [../../../deploy/monitoring/rules.yml]
+rule_files: [../../deploy/monitoring/rules.yml]
 evaluation_interval: 10s
 tests:
   - name: one blind api node is not a blind system, and two are

@@ -46,8 +46,10 @@ def test_a_storm_warns_for_its_own_port_in_ten_seconds_and_stalled_hosts_for_non
         Desk.until(warned, 10)
         found = repairs.between([HOST, "host-1-1-0"])
         assert (found.verdict, found.events[0].kind, found.worst_nics[0].host) == ("maybe", "pause", HOST)
-        command = [sys.executable, "-m", "hopsight", "delay", "--config", str(cluster.config_path)]
-        assert f"{TOR}:{HOST} holds" in subprocess.run(command, capture_output=True, text=True, check=True).stdout
+        for words in (["delay"], ["switch", TOR]):
+            command = [sys.executable, "-m", "hopsight", *words, "--config", str(cluster.config_path)]
+            done = subprocess.run(command, capture_output=True, text=True)
+            assert f"{TOR}:{HOST} holds" in done.stdout and not done.returncode, done.stderr
 
         cluster.lab.end(storm)
         Desk.until(lambda: not repairs.delays().pauses, 15)

@@ -5,6 +5,7 @@ its answer says whether it is `stale`. Every route that only reads takes a turn:
 """
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
@@ -275,6 +276,7 @@ async def one_switch(node: Node, request: Request, switch: str) -> SwitchReport:
         mitigated=node.repairs.mitigated(picture, alerts).get(switch),
         lacking=alerts.lacking,
         notices=picture.notices_on(switch),
+        pauses=[it for it in node.repairs.delays.pauses(picture, time.monotonic()) if switch in (it.switch, it.peer)],
         suspect=picture.suspect(switch),
         untested=picture.untested,
     )

@@ -213,6 +213,8 @@ def show_switch(report: SwitchReport) -> None:
         say(f"Probes are being lost near it. No alert yet: {report.suspect.text}")
     for sentence in report.untested if report.coverage == "healthy" else ():
         say(f"  not tested: {sentence}")
+    for pause in report.pauses:
+        say(f"  pause: {pause.sentence}")
     for notice in report.notices:
         show_notice(notice)
     if report.lacking:

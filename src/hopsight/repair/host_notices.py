@@ -10,6 +10,6 @@ OF_HOSTS = {  # the verdict `hosts`, by the kind of notice that leads to it
     "it. Loss at its ports is hard to measure meanwhile.",
 }
 UNTESTED = [  # at a server's own port
-    "packets of more than 1,500 bytes, RDMA, and pause frames",
+    "packets of more than 1,500 bytes, RDMA, and pause frames outside a lossless class",
     "loss while the server is slow to answer, and outages of its link of under 6 s, which look the same",
 ]

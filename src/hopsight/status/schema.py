@@ -8,6 +8,7 @@ from hopsight.base.config import MOST_RATE
 from hopsight.base.controls import LEAST_LIMIT, MOST_RULES, Action, Applied, Change, Place, Rule, Signed
 from hopsight.base.inputs import Strict
 from hopsight.base.records import LONGEST_MAINTENANCE_S, MAINTENANCE_S, AlertEvent, Notice, Suspect
+from hopsight.base.repairs import Pause
 
 State = Literal["healthy", "partial", "unobserved", "faulty"]
 AS_OF_HEADER = "Hopsight-As-Of"
@@ -123,6 +124,7 @@ class SwitchReport(SwitchCoverage):
     mitigated: Mitigated = None
     lacking: Lacking = None
     notices: list[Notice]
+    pauses: list[Pause] = Field([], description="at its own ports, or at those that face it")
     suspect: Suspect | None = Field(description="why it has no alert yet, if probes are being lost near it")
     untested: Untested
 

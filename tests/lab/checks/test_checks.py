@@ -211,7 +211,19 @@ def complaints(record: Record, check: str) -> list[str]:
     return list(CHECKS[check](record))
 
 
+def pause(record: Record, said: str, since: int) -> None:
+    record.scenario.lossless = True
+    happen(record, "pfc_storm", switch=SOUND, peer="host-0-0-1")
+    for second in range(since, 60):
+        change(record.coverage, second, pauses=(said,))
+
+
 BREAKAGES: list[tuple[str, str, Callable[[Record], object]]] = [
+    ("pauses_true", "at tor-0-0:host-0-0-2,", lambda r: pause(r, "tor-0-0:host-0-0-2 holds", 35)),
+    ("pauses_true", "or leaf-0-0:tor-0-0,", lambda r: pause(r, "tor-0-0:host-0-0-1, or leaf-0-0:tor-0-0", 35)),
+    ("pauses_true", "from 29 s to 29 s", lambda r: pause(r, "tor-0-0:host-0-0-1 holds", 29)),
+    ("pauses_in_time", "named after 11 s", lambda r: pause(r, "tor-0-0:host-0-0-1 holds", 41)),
+    ("pauses_in_time", "never named", lambda r: pause(r, "tor-0-0:host-0-0-2 holds", 35)),
     ("outcomes_once", "1 probes have no outcome", lambda r: keep_outcomes(r.outcomes, slice(1, None))),
     ("outcomes_once", "240000 probes have no outcome", lambda r: keep_outcomes(r.outcomes, slice(0))),
     ("outcomes_once", "repeats in the first", lambda r: keep_outcomes(r.outcomes, np.r_[0, : len(r.wire.fate)])),
