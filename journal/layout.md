@@ -33,6 +33,23 @@ Older journal entries keep the old names.
 - The counters `letters_*` keep their names: users' dashboards and rules read them.
 - `make score` lends today's lab to an older commit. Across this move it cannot, so such a commit runs with its own lab and checks, and the command says so.
 
+## The second move
+
+`api/` had become three programs that imported each other, and the lab and the commands imported each other too.
+
+| was | is |
+| --- | --- |
+| `api/notify/`, `api/repair/`, `api/gnmi/`, `api/stand_in/` | `notify/`, `repair/`, `repair/gnmi/`, `stand_in/`. The routes and the client for repairs stay in `api/repair/` |
+| `api/coverage`, `tracker`, `wording`, `schema` and six more, which all of those import | `status/` |
+| the lab's commands in `cli/` | `hopsight_lab/cli/`, which `cli/main.py` loads by name if it is there. An entry point would do the same, but only once installed, and `make score` runs trees that are not |
+| the localizer's loose files | `alerts/` and `cells/` |
+| `coverage/healthy`, `loss_limit` and `unheard`, which the search imports too | `bounds/` |
+| `experiment/` | `inference/experiment/` weighs; `search/experiments.py` and `standing.py` steer |
+| `ledger/archive/archiver` and `scan`, which use all of the ledger | `ledger/` |
+
+An import rule now forbids any cycle among the files and folders of one folder, with no exception. It does not count imports for type annotations, of which two go round in a circle.
+A script rewrote the paths in older journal entries too. `make score` runs a commit from before this move with its own lab.
+
 ## A stranger's walk
 
 At `83825c25` someone who had seen none of the code followed a probe to its alert from ARCHITECTURE.md, and then checked each step in the source. Every file on the way was where the page said. Five things misled, and are mended:
