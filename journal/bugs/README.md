@@ -100,7 +100,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (947)
+## Fixed (948)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -310,6 +310,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [GAP3](GAP3.md) | After an outage, a page that was sent without the ledger is called lost | wrong answer | `notify/test_after_an_outage.py` |
 | [GAP4](GAP4.md) | After a long outage, new faults are not paged while its batches are handed over | late or missed | `notify/test_after_an_outage.py` |
 | [GAP5](GAP5.md) | An api node that wakes in a second outage can page an alert that has ended | wrong answer | `api/test_standing_in.py` |
+| [GAP6](GAP6.md) | A localizer that restarts while the stores are away takes its cell back, and pages nothing | late or missed | `api/test_without_the_ledger.py` |
 | [GEAR1](GEAR1.md) | `mirror-config` misreads aliases, QoS maps, priorities and EOS's management network | wrong answer | `cli/test_switches.py` |
 | [GEAR2](GEAR2.md) | `import-containerlab` takes a server for a switch, and drops addresses untold | wrong answer | `topology/test_containerlab.py` |
 | [HALF1](HALF1.md) | A node goes on without a thread or task that has failed | hang | `base/test_failing_threads.py` |

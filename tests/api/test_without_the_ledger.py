@@ -17,6 +17,7 @@ from hopsight.api.client import ApiUnavailable
 from hopsight.cluster.supervisor import ProcessGroup
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.store import backup
+from hopsight.localizer.tuning import WINDOW_S
 from hopsight.notify.alertmanager import REPEAT_S
 from hopsight.notify.pages import UNCONFIRMED
 from hopsight.status.schema import ProbingRequest
@@ -149,6 +150,19 @@ def test_a_prober_that_is_lost_meanwhile_leaves_its_racks_to_the_other(watching)
         site.recorded_outcomes()
         assert site.alerts() == {switch: ["firing"] for switch in lossy}
         assert [*map(site.pager.pages, lossy)] == [["firing"]] * 2
+
+
+def test_an_owner_that_restarts_meanwhile_leaves_the_paging_to_its_standby(watching):
+    with watching() as site:
+        nodes = site.client.status().nodes
+        owner = next(name.partition("/")[2] for name in nodes if nodes[name].get("cells_owned"))
+        site.nodes.kill(*site.stores)
+        time.sleep(8)
+        site.nodes.restart(owner)  # it waits for the ledger, so it can write no alert
+        site.until(lambda: (site.cluster.folder / f"logs/{owner}-localizer.log").read_text().count("=started") > 1, 60)
+        time.sleep(WINDOW_S + 3)  # by then it has as much evidence as the standby
+        site.inject("tor-1-2", **LOSS)
+        site.await_paged("tor-1-2")
 
 
 def test_a_pause_stops_the_probes_though_it_cannot_be_stored_and_so_does_a_lost_api_node(watching):

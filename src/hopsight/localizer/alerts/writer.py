@@ -50,6 +50,10 @@ class AlertWriter:
         self._now = self._read_at = self._refresh_at = -math.inf
         self._reading = False
 
+    @property
+    def has_read(self) -> bool:
+        return self._read_at > -math.inf
+
     def is_fresh(self, now: float) -> bool:
         """Whether the ledger was read lately enough to decide by."""
         return now - self._read_at <= FRESH_S

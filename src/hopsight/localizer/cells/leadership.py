@@ -41,15 +41,15 @@ class Leadership:
         """Whether this localizer has a full window of evidence."""
         return now - max(self.active_since, self._cut_off_at) > WINDOW_S
 
-    def is_in_charge(self, may_lead: bool, now: float) -> bool:
+    def is_in_charge(self, may_lead: bool, now: float, can_write: bool = True) -> bool:
         """A localizer that has just come back, from a restart or from being cut off, knows too little to say what is
-        healthy; and one that stalls is slow."""
+        healthy; and one that stalls is slow. One that has restarted while the stores are away can write no alert."""
         reaches = len(self._peers.live(PROBER)) + len(self._peers.live(ANALYZER))
         if all(theirs.reaches <= reaches for theirs, at in self._others.values() if now - at <= STALL_S):
             self._reached_all_at = now
         elif now - max(self._reached_all_at, self._stalled_at) > CUT_OFF_S:  # from a node that another still hears
             self._cut_off_at = now
-        fitness = 4 * (now - self.active_since > WINDOW_S) + 2 * (now - self._cut_off_at > WINDOW_S)
+        fitness = 4 * (can_write and now - self.active_since > WINDOW_S) + 2 * (now - self._cut_off_at > WINDOW_S)
         fitness += now - self._stalled_at > ACTIVE_S
         others = {name: rank for rank, name in enumerate(self._peers.holders())}
         own = others.pop(self._peers.name)
