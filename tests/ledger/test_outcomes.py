@@ -7,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hopsight.base.records import Intent, Outcome, Seal, batch_id
-from hopsight.ledger.codec import decode_seal, encode_seal
+from hopsight.ledger.codec import decode_seal, decode_seals, encode_seal
 from hopsight.ledger.outcomes import Selection, outcome_of
 
 
@@ -44,3 +44,10 @@ def test_ranges_are_the_longest_runs(drawn):
 def test_one_probes_outcome(drawn):
     seal, expected = drawn
     assert [(probe_id, outcome_of(seal, probe_id).name) for probe_id, _ in expected] == expected
+
+
+@settings(deadline=None)
+@given(st.lists(seals(), max_size=4))
+def test_seals_that_are_decoded_together_are_the_same_as_one_by_one(drawn):
+    records = [encode_seal(seal) for seal, _ in drawn]
+    assert [encode_seal(seal) for seal in decode_seals(records)] == records

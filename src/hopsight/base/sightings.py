@@ -39,6 +39,9 @@ class Rows:
         self._spans, addresses = [*pairwise(starts.tolist())], addresses.astype("<u4")
         self._slices = [slice(*span) for span in self._spans]
         self._keys = [zlib.crc32(addresses[start:stop].data).to_bytes(KEY_BYTES) for start, stop in self._spans]
+        self._lengths = [KEY_BYTES + stop - start for start, stop in self._spans]
+        self._all_keys, self._is_key = b"".join(self._keys), np.zeros(sum(self._lengths), bool)
+        self._is_key[np.cumsum([0, *self._lengths])[:-1, None] + np.arange(KEY_BYTES)] = True
 
     def packed(self, codes: np.ndarray) -> np.ndarray:
         """A row for each switch."""
@@ -47,6 +50,10 @@ class Rows:
 
     def unpacked(self, rows: Sequence[bytes] | np.ndarray) -> np.ndarray:
         """The codes. A view of an older release has no rows."""
+        if [*map(len, rows)] == self._lengths:
+            whole = np.frombuffer(b"".join(rows), np.uint8)
+            if whole[self._is_key].tobytes() == self._all_keys:  # as nearly always, and four times as fast
+                return whole[~self._is_key]
         parts = (
             row[KEY_BYTES:] if row.startswith(key) and len(row) == KEY_BYTES + b - a else bytes([NEVER]) * (b - a)
             for row, key, (a, b) in zip(

@@ -3,7 +3,7 @@
 import threading
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import zip_longest
+from itertools import takewhile, zip_longest
 
 from hopsight.base.records import Seal
 from hopsight.ledger import codec, keys
@@ -87,10 +87,9 @@ class Backlog:
                     raise
                 size = most = FEWEST_SEALS
                 continue
-            for stored in answers:
-                if not stored:
-                    raise Trimmed
-                yield codec.decode_seal(stored[0].value)
+            yield from codec.decode_seals([stored[0].value for stored in takewhile(len, answers)])
+            if not all(answers):
+                raise Trimmed
             fitting = BYTES_PER_READ * len(wanted) // sum(stored[0].ByteSize() for stored in answers)
             start, size = start + len(wanted), min(most, max(FEWEST_SEALS, fitting))
 

@@ -5,7 +5,9 @@ items in order.
 """
 
 import json
+from collections.abc import Sequence
 from functools import lru_cache
+from itertools import pairwise
 from typing import Any, TypeVar
 
 import msgpack
@@ -108,10 +110,23 @@ def encode_seal(seal: Seal) -> bytes:
 
 
 def decode_seal(data: bytes) -> Seal:
-    fields = unpack(data, "batch count plan usual planes outcomes paths")
-    gaps = np.frombuffer(fields["planes"], np.uint8).reshape(4, -1).T.copy().view("<u4")
-    exceptions, outcomes = np.cumsum(gaps, dtype=np.uint32), np.frombuffer(fields["outcomes"], np.uint8)
-    return Seal(_intent_in(fields), Outcome(fields["usual"]), exceptions, outcomes, fields["paths"])
+    return decode_seals([data])[0]
+
+
+def decode_seals(records: Sequence[bytes]) -> list[Seal]:
+    """Decodes them together, since after each pass over a long array a thread must wait its turn at the interpreter."""
+    seals = [unpack(data, "batch count plan usual planes outcomes paths") for data in records]
+    sizes = [(memoryview(fields["planes"]), len(fields["planes"]) // 4) for fields in seals]
+    planes = b"".join(own[plane * size : (plane + 1) * size] for plane in range(4) for own, size in sizes)
+    gaps = np.frombuffer(planes, np.uint8).reshape(4, -1).T.copy().view("<u4").ravel()
+    ends = np.cumsum([0, *(size for _, size in sizes)])
+    starts = np.unique(ends)[:-1]
+    gaps[starts[1:]] -= np.add.reduceat(gaps, starts, dtype=np.uint32)[:-1]  # so that each seal's sum begins at 0
+    exceptions = np.cumsum(gaps, dtype=np.uint32)
+    return [
+        Seal(_intent_in(it), Outcome(it["usual"]), exceptions[a:b], np.frombuffer(it["outcomes"], "u1"), it["paths"])
+        for it, (a, b) in zip(seals, pairwise(ends), strict=True)
+    ]
 
 
 def encode_alert(event: AlertEvent) -> bytes:

@@ -42,7 +42,7 @@ class Selection:
         types: dict[str, type] = {"probe_id": np.uint64, "outcome": np.int8}
         if self.ranges:
             types["count"] = np.uint32
-        parts = [_runs(seal) if self.ranges else _sampled(seal, self.sample) for seal in seals]
+        parts = [*map(_runs, seals)] if self.ranges else [_sampled(seals, self.sample)]
         columns: dict[str, np.ndarray] = {
             name: np.concatenate([np.empty(0, dtype), *(part[index] for part in parts)], dtype=dtype, casting="unsafe")
             for index, (name, dtype) in enumerate(types.items())
@@ -56,19 +56,25 @@ def outcome_of(seal: Seal, probe_id: int) -> Outcome:
     return Outcome(seal.outcomes[at]) if at < len(seal.exceptions) and seal.exceptions[at] == index else seal.usual
 
 
-def _sampled(seal: Seal, sample: int) -> tuple[np.ndarray, ...]:
-    """Works on the sampled probes and the exceptions, never on the rest."""
-    first = -seal.intent.batch % sample
-    indexes = np.arange(first, seal.intent.count, sample, dtype=np.uint32)
-    outcomes = np.full(len(indexes), seal.usual, np.uint8)
-    if len(indexes) < len(seal.exceptions):  # after each pass over those, a thread waits its turn at the interpreter
-        nearest = seal.exceptions.searchsorted(indexes).clip(max=len(seal.exceptions) - 1)
-        outcomes = np.where(seal.exceptions[nearest] == indexes, seal.outcomes[nearest], outcomes)
-    else:
-        rows, remainders = np.divmod(seal.exceptions, np.uint32(sample))
-        in_sample = remainders == first
-        outcomes[rows[in_sample]] = seal.outcomes[in_sample]
-    return indexes + np.uint64(seal.intent.batch), outcomes
+def _sampled(seals: Sequence[Seal], sample: int) -> tuple[np.ndarray, ...]:
+    """Works on the sampled probes and the exceptions, never on the rest. It takes all the seals in each pass, since
+    after each a thread must wait its turn at the interpreter."""
+    firsts = [-seal.intent.batch % sample for seal in seals]
+    counts = [len(range(first, seal.intent.count, sample)) for first, seal in zip(firsts, seals, strict=True)]
+    starts, listed = np.cumsum([0, *counts], dtype=np.uint64), [len(seal.exceptions) for seal in seals]
+    first_ids = np.array([seal.intent.batch for seal in seals], np.uint64) + np.array(firsts, np.uint64)
+    probe_ids = np.arange(starts[-1], dtype=np.uint64) * np.uint64(sample)
+    probe_ids += np.repeat(first_ids - starts[:-1] * np.uint64(sample), counts)
+    outcomes = np.repeat(np.array([seal.usual for seal in seals], np.uint8), counts)
+    rows, remainders = np.divmod(_joined([seal.exceptions for seal in seals], np.uint32), np.uint32(sample))
+    in_sample = np.flatnonzero(remainders == np.repeat(np.array(firsts, np.uint32), listed))
+    rows = starts[np.cumsum(listed).searchsorted(in_sample, "right")] + rows[in_sample]
+    outcomes[rows] = _joined([seal.outcomes for seal in seals], np.uint8)[in_sample]
+    return probe_ids, outcomes
+
+
+def _joined(arrays: list[np.ndarray], dtype: type) -> np.ndarray:
+    return np.frombuffer(b"".join(np.ascontiguousarray(array, dtype).data for array in arrays), dtype)
 
 
 def _runs(seal: Seal) -> tuple[np.ndarray, ...]:
