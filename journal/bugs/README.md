@@ -79,7 +79,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [OUT20](OUT20.md) | For 12 s after a leaf is added, loss at its ToRs reads too low (partly fixed) | late or missed | `lab/sim/test_changing_topology.py` |
 | [OUT21](OUT21.md) | While nodes fail in a large fabric, a few notices are still false | wrong answer | none yet |
 | [OUT22](OUT22.md) | At three probes a second for each NIC, 5% loss at a leaf can take over 10 s | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
-| [OUT23](OUT23.md) | The audit's checks need over 37 GB at 12,000 switches | other | none yet |
 | [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it (partly fixed) | other | `lab/sim/test_cut_seeds.py`, `lab/sim/test_on_some_seeds.py` |
 | [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR may not be paged (partly fixed) | late or missed | `api/repair/test_verdicts.py`, `lab/sim/test_side_by_side.py` |
 | [REG2](REG2.md) | Quiet loss of replies that come seconds late can go unpaged (partly fixed) | late or missed | `lab/sim/test_stalled_hosts.py` |
@@ -92,6 +91,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [TRU19](TRU19.md) | A link's alert can stay held back after its maintenance has ended | late or missed | `notify/test_present_state.py` |
 | [TRU20](TRU20.md) | Outages on the way up are not paged at a ToR that polices IP-in-IP | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [TRU21](TRU21.md) | After a page for a link or its switch, new loss on the whole switch does not page (partly fixed) | late or missed | `lab/sim/test_on_some_seeds.py` |
+| [UPG1](UPG1.md) | As an analyzer was stopped, a link's alert paged again for its whole switch | wrong answer | none yet |
 | [VAR1](VAR1.md) | What varying the earlier fixes found (partly fixed) | wrong answer | `lab/sim/test_weaker_statements.py`, `localizer/test_growth.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
 | [WIRE5](WIRE5.md) | At a pair of ToRs, loss of whole flows with their copies is paged only if it takes loopbacks too | late or missed | `lab/sim/test_bonds.py` |
@@ -100,7 +100,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (948)
+## Fixed (949)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -840,6 +840,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [OUT15](OUT15.md) | Sound leaves get `ambiguous_loss` where their ToRs police IP-in-IP harshly | wrong answer | `lab/sim/test_policed_fabrics.py` |
 | [OUT16](OUT16.md) | While nodes fail in a large fabric, a few notices and rates are wrong | wrong answer | `localizer/test_undercount.py`, `lab/sim/test_notices_at_a_takeover.py`, `localizer/test_notices.py`, `localizer/test_rise_to_critical.py` |
 | [OUT17](OUT17.md) | The lab's relay prints tracebacks, and one check takes minutes at full size | other | `lab/test_relay_process.py`, `lab/checks/test_strict.py` |
+| [OUT23](OUT23.md) | The audit's checks need over 37 GB at 12,000 switches | other | none yet |
 | [OUT19](OUT19.md) | For 12 s after spines are added, a sound switch can be paged, and a faulty one late | wrong answer | `lab/sim/test_changing_topology.py` |
 | [PAGE1](PAGE1.md) | An alert never reaches the pager if Alertmanager missed the end of the one before | late or missed | `notify/test_distinct_pages.py` |
 | [PAGE3](PAGE3.md) | `probing pause` pages a critical `HopsightBlind` through Prometheus | wrong answer | `notify/test_distinct_pages.py` |
