@@ -136,7 +136,7 @@ class Fleet:
             self._follow_ups[prober].take_orders(self._order_books[prober].joined(), self._racks[prober], prober)
 
     def round(self, now: float) -> list[tuple[str, tuple]]:
-        """For a fleet of one cell."""
+        """One round's messages, for a fleet of one cell."""
         return self.round_by_cell(now)[0]
 
     def round_by_cell(self, now: float) -> list[list[tuple[str, tuple]]]:

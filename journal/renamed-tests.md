@@ -338,3 +338,9 @@ Only the names changed: a script checked that each file's syntax tree was otherw
 | upgrade/test_newer_records.py | `test_so_too_in_json` | `test_a_new_field_is_skipped_and_a_new_version_refused_in_json` |
 | wire/test_spool.py | `test_it_holds_a_burst_that_one_socket_with_privilege_would` | `test_a_spool_holds_a_burst_that_one_socket_with_privilege_would` |
 | wire/test_xdp.py | `test_without_a_copy_so_are_those_that_would_not_fit_one_chunk` | `test_with_zero_copy_the_copies_that_would_not_fit_one_chunk_are_left_to_the_kernel` |
+| lab/sim/test_beneath_an_alert.py | `test_it_never_is_while_an_uplink_loses_what_no_alert_can_name` | `test_the_rest_of_a_tor_is_never_healthy_while_an_uplink_loses_what_no_alert_can_name` |
+| localizer/test_notices.py | `test_also_under_a_standby_that_takes_over_just_then` | `test_hosts_have_time_to_answer_under_a_standby_that_takes_over_just_as_their_tor_is_back` |
+| localizer/test_notices.py | `test_so_it_is_every_time_with_few_probes` | `test_loss_at_the_last_hop_is_noticed_every_time_with_few_probes` |
+| localizer/test_notices.py | `test_nor_is_the_last_link_to_be_tried_of_a_switch_that_nothing_could_reach` | `test_the_last_link_to_be_tried_of_a_switch_that_nothing_could_reach_is_not_called_shut` |
+| localizer/test_notices.py | `test_nor_while_so_few_copies_come_that_any_port_may_have_had_none` | `test_a_silent_host_is_not_called_off_while_so_few_copies_come_that_any_port_may_have_had_none` |
+| localizer/test_notices.py | `test_nor_if_it_is_no_more_than_a_dead_switchs_losses_that_lack_a_copy` | `test_loss_is_not_called_ambiguous_if_it_is_no_more_than_a_dead_switchs_losses_that_lack_a_copy` |

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/localizer/test_notices.py::test_quiet_loss_at_the_last_hop_is_noticed_within_ten_seconds[1000]`; expected to fail: `::test_so_it_is_every_time_with_few_probes`
+- **Test:** `tests/localizer/test_notices.py::test_quiet_loss_at_the_last_hop_is_noticed_within_ten_seconds[1000]`; expected to fail: `::test_loss_at_the_last_hop_is_noticed_every_time_with_few_probes`
 - **Known issue:** In a large fabric, loss of about 0.1% between a ToR and its hosts gets its `last_hop_loss` notice late about one time in thirteen.
 
 **How it showed.** 5 of 6 were missed in one audit. A small simulation gave 4 of 4 within 6 s; with the search held to a large fleet's rules and

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_notices.py::test_nor_is_the_last_link_to_be_tried_of_a_switch_that_nothing_could_reach`
+- **Test:** `tests/localizer/test_notices.py::test_the_last_link_to_be_tried_of_a_switch_that_nothing_could_reach_is_not_called_shut`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:4300000` a ToR eats all that goes up, with its copies, and its links read as shut. When that ended, one had the notice for half a second.

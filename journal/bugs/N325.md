@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** those of the bugs below. Also `tests/lab/sim/days/test_days.py::test_a_new_working_day_has_no_false_all_clear`, `tests/lab/sim/test_on_some_seeds.py::test_sound_tors_get_no_notice_for_replies_that_others_of_their_sprayed_pod_lose` and `tests/localizer/test_notices.py::test_nor_if_it_is_no_more_than_a_dead_switchs_losses_that_lack_a_copy`
+- **Test:** those of the bugs below. Also `tests/lab/sim/days/test_days.py::test_a_new_working_day_has_no_false_all_clear`, `tests/lab/sim/test_on_some_seeds.py::test_sound_tors_get_no_notice_for_replies_that_others_of_their_sprayed_pod_lose` and `tests/localizer/test_notices.py::test_loss_is_not_called_ambiguous_if_it_is_no_more_than_a_dead_switchs_losses_that_lack_a_copy`
 - **Found by:** a sweep of new seeds
 
 **How it showed.** In `production:4500000-4500063` at dda208e. 4500039 and 4500047 each name a sound switch, and one of them fails `no_host_alerts`.

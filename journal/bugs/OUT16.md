@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** wrong answer
-- **Test:** `tests/localizer/test_undercount.py`; `tests/lab/sim/test_notices_at_a_takeover.py`; in `tests/localizer/test_notices.py`, `test_nor_while_so_few_copies_come_that_any_port_may_have_had_none`, `test_a_stall_that_begins_as_its_probers_pause_ends_is_no_silence` and `test_also_under_a_standby_that_takes_over_just_then`; `tests/localizer/alerts/test_rise_to_critical.py::test_a_new_owner_does_not_narrow_a_chips_alert_to_the_link_by_which_it_follows_it`
+- **Test:** `tests/localizer/test_undercount.py`; `tests/lab/sim/test_notices_at_a_takeover.py`; in `tests/localizer/test_notices.py`, `test_a_silent_host_is_not_called_off_while_so_few_copies_come_that_any_port_may_have_had_none`, `test_a_stall_that_begins_as_its_probers_pause_ends_is_no_silence` and `test_hosts_have_time_to_answer_under_a_standby_that_takes_over_just_as_their_tor_is_back`; `tests/localizer/alerts/test_rise_to_critical.py::test_a_new_owner_does_not_narrow_a_chips_alert_to_the_link_by_which_it_follows_it`
 
 **How it showed.** In the audits `larkfield --seed 470002`, `crowded --seed 470001` and `crowded --seed 9932`.
 

@@ -67,7 +67,7 @@ def test_hosts_have_time_to_answer_once_their_tor_is_back(bench) -> None:
     assert of_a_silent_host(bench, 2) == {("hosts_off", TOR)}
 
 
-def test_also_under_a_standby_that_takes_over_just_then(bench) -> None:
+def test_hosts_have_time_to_answer_under_a_standby_that_takes_over_just_as_their_tor_is_back(bench) -> None:
     dead = np.zeros(1, FAULT)[0]
     dead["rate"] = 1
     bench.evidence.known.set(bench.number[TOR], dead)
@@ -156,7 +156,7 @@ def test_heavy_loss_at_the_last_hop_is_forgotten_soon_after_its_end(bench) -> No
 
 @pytest.mark.parametrize("is_lasting", [False, True])
 def test_replies_that_seem_lost_at_the_hosts_as_a_leaf_dies_are_no_loss_at_the_last_hop(bench, is_lasting) -> None:
-    """They lack the ToR's copy. The far more that have it are told of half a second later."""
+    """Those replies lack the ToR's copy. The far more that have it are told of half a second later."""
     noticed, bench.missing[TOR] = [], 0.1
     for seconds, drop in ((1, None), (0.5, "host"), (2, "host" if is_lasting else "leaf-*")):
         bench.drops.clear()
@@ -177,7 +177,7 @@ def test_a_standby_that_takes_over_has_forgotten_old_losses_at_hosts(bench) -> N
         assert not bench.watch.surveyor.notices.has_last_hop_loss(bench.now)[bench.number[TOR]]
 
 
-def test_so_it_is_every_time_with_few_probes(new_bench) -> None:
+def test_loss_at_the_last_hop_is_noticed_every_time_with_few_probes(new_bench) -> None:
     for seed in range(6200000, 6200040):
         bench, is_noticed = new_bench(seed=seed), False
         bench.drop("host", 0.001, behind=TOR)
@@ -223,7 +223,8 @@ def test_a_shut_links_notice_ends_only_when_something_crosses_it(bench, news: st
 
 
 def test_a_link_that_was_hardly_tried_is_not_called_shut(bench) -> None:
-    """It loses all for two moments. In between, a prober that is short of CPU sends no marked loopback over it."""
+    """The link loses all for two moments. In between, a prober that is short of CPU sends no marked loopback over
+    it."""
     leaf, found = "leaf-1-1", set()
     others = [route for route in bench.loopbacks("tor-1-*") if not {leaf, TOR} <= {*route}]
     bench.drop(leaf, 1, ahead=TOR)
@@ -243,7 +244,7 @@ def test_blindness_is_not_put_on_the_mirrors_while_no_probe_is_sent(bench):
     assert "no prober is sending" in bench.watch.surveyor.blindness(bench.now)
 
 
-def test_nor_is_the_last_link_to_be_tried_of_a_switch_that_nothing_could_reach(bench) -> None:
+def test_the_last_link_to_be_tried_of_a_switch_that_nothing_could_reach_is_not_called_shut(bench) -> None:
     leaf, found = "leaf-1-1", set()
     bench.drop("leaf-1-*", 1, ahead=TOR)
     for number, _ in enumerate(bench.rounds(7)):
@@ -376,7 +377,7 @@ def test_a_silent_host_is_not_called_off_while_its_neighbours_egress_copies_are_
     assert (("hosts_off", TOR) in found) == is_off
 
 
-def test_nor_while_so_few_copies_come_that_any_port_may_have_had_none(new_bench) -> None:
+def test_a_silent_host_is_not_called_off_while_so_few_copies_come_that_any_port_may_have_had_none(new_bench) -> None:
     """The mirror loses nine in ten, so half of the probes that are seen at all lack their egress copy."""
     bench, found = new_bench(hosts_per_tor=20), set()
     nics, tallies = first_nic(bench) + np.arange(20), bench.evidence.mirrors.tallies[bench.number[TOR]]
@@ -410,7 +411,7 @@ def test_a_stall_that_begins_as_its_probers_pause_ends_is_no_silence(bench, sile
 
 
 def test_stalls_between_a_probers_pauses_do_not_add_up_to_a_silence(bench) -> None:
-    """It is awake for half a second in every two. What the host answered meanwhile, it has not heard."""
+    """The prober is awake for half a second in every two. What the host answered meanwhile, it has not heard."""
     nics, found = np.array([first_nic(bench)], np.int32), set()
     hosts = np.tile(np.array([[1000, 1000, 0, 0, 0, 0]], np.int32), (16, 1))
     racks, loopbacks = np.ones((16, 2, 2), np.float32), np.zeros(0, messages.COUNT)
@@ -441,7 +442,7 @@ def test_loss_is_not_called_ambiguous_at_a_switch_that_is_paged_for_it(bench) ->
 
 
 @pytest.mark.parametrize(("dying", "is_noticed"), [(0, True), (1 / 4, False)])
-def test_nor_if_it_is_no_more_than_a_dead_switchs_losses_that_lack_a_copy(
+def test_loss_is_not_called_ambiguous_if_it_is_no_more_than_a_dead_switchs_losses_that_lack_a_copy(
     bench, dying: float, is_noticed: bool
 ) -> None:
     """Where packets are sprayed, nothing shows that a lost one went on to the dead switch."""

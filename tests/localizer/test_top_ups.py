@@ -145,7 +145,7 @@ def test_a_spine_stays_healthy_while_the_baseline_reaches_each_of_its_chips_by_m
 
 
 def test_racks_that_lost_nothing_get_no_top_up_because_most_others_were_boosted(new_bench):
-    """As with a fault at a border."""
+    """A fault at a border boosts most racks."""
     bench = new_bench(**BUSY)
     list(at_lean_pace(bench, 10))
     racks, classes = range(len(bench.site.fabric.rack_start) * 2 // 3), range(bench.site.classes)

@@ -87,7 +87,7 @@ def _copied_by(run, hop):
 
 @inner
 def _paired_tor(pairs, trace):
-    """That of its NIC; NONE unless it has a partner."""
+    """The ToR of a probe's NIC; NONE unless that ToR has a partner."""
     tor = signed(pairs.graph.owner[pairs.graph.nic_port[trace["nic"]]]) if trace["nic"] >= 0 else signed(NONE)
     return tor if tor != NONE and pairs.partner[tor] != tor else signed(NONE)
 
@@ -102,7 +102,8 @@ def _leaf_of(run):
 
 @inner
 def _way_into(pairs, tor, leaf):
-    """From that leaf, or from any if it is NONE. NONE if they have no link."""
+    """The port by which that leaf reaches the ToR, or an index for any leaf if it is NONE. NONE if they have no
+    link."""
     return len(pairs.graph.peer) + tor if leaf == NONE else port_towards(pairs.graph, tor, UPPER, leaf)
 
 
@@ -123,15 +124,16 @@ def _note_run(pairs, tor, leaf, entered):
 
 @inner
 def _lacks_a_mirror(pairs, tor):
-    """Whether one ToR of its pair has lately been passing probes without copying them."""
+    """Whether one ToR of the pair has lately been passing probes without copying them."""
     return pairs.lately[tor, UNCOPIED] > MIRROR_OFF_SHARE * pairs.lately[tor, ROUTED]
 
 
 @inner
 def _note_loopbacks(pairs, run, states):
-    """A link that is shut loses all its loopbacks, and it takes a while to show that routed probes go round it. So
-    those that vanish count only once the link has passed another. Some of those that are lost just after the ToR
-    lack its copy, and seem to vanish too; and all of them do in a gap of its mirror."""
+    """Counts the loopbacks that pass or vanish on their way to a paired ToR. A link that is shut loses all its
+    loopbacks, and it takes a while to show that routed probes go round it. So those that vanish count only once the
+    link has passed another. Some of those that are lost just after the ToR lack its copy, and seem to vanish too; and
+    all of them do in a gap of its mirror."""
     for hop in range(1, run[0]["hops"]):
         if not is_planned(run[0], hop):
             break
@@ -219,15 +221,15 @@ def _was_avoided(pairs, tor, leaf):
 
 @inner
 def _share_lost(lately):
-    """Of the loopbacks on their way into a ToR; 0 if that is too little to be what the routed probes meet."""
+    """The share of loopbacks lost on their way into a ToR; 0 if too little to be what the routed probes meet."""
     share, of_routed = lately[LOOPED_LOST] / (lately[LOOPED] + 1), lately[ROUTED_LOST] / (lately[ROUTED] + 1)
     return share * (lately[LOOPED_LOST] > LEAST_LOOPBACKS and ALIKE * share > of_routed)
 
 
 @inner
 def _likely_tor(pairs, tor, leaf, flow):
-    """For a probe that neither of the pair copied; NONE if nothing tells. Where loopbacks vanish on their way to both,
-    as when the leaf is at fault, such probes are dealt out as those are."""
+    """The likelier ToR of a probe that neither of the pair copied; NONE if nothing tells. Where loopbacks vanish on
+    their way to both, as when the leaf is at fault, such probes are dealt out as those are."""
     one, other = min(tor, signed(pairs.partner[tor])), max(tor, signed(pairs.partner[tor]))
     ones, others, luck = _standing(pairs, one, leaf), _standing(pairs, other, leaf), (mix(flow) & 0xFFFF) / 0x10000
     if min(ones, others) == 2 and _was_avoided(pairs, one, leaf) != _was_avoided(pairs, other, leaf):
@@ -242,7 +244,7 @@ def _likely_tor(pairs, tor, leaf, flow):
 
 @inner
 def _place_run(pairs, run, states, tor):
-    """Returns whether it is evidence."""
+    """Puts a run on the ToRs that it crossed, and returns whether it is evidence."""
     outward, leaf, is_evidence = signed(run[0]["outward_hops"]), _leaf_of(run), True
     entered, returned = _copied_by(run, outward - 1), _copied_by(run, outward)
     is_agreed = entered >= 0 and not pairs.sprayed[min(tor, pairs.partner[tor])]
@@ -269,7 +271,8 @@ def _place_run(pairs, run, states, tor):
 
 @hot
 def _place(pairs, segments, traces, states):
-    """A repeat still tells that its flow lost a probe, though not where."""
+    """Puts each run to a bonded server on the ToR that it crossed, and sets aside those that cannot be placed. A repeat
+    still tells that its flow lost a probe, though not where."""
     stop = 0
     for row in segments:
         for _ in range(row["runs"] * row["marked"]):

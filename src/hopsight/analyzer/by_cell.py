@@ -47,7 +47,7 @@ class EvidenceByCell:
         self._cell_of_port = site.cells.of_link(site.graph, np.arange(len(site.graph.peer))).astype(np.int16)
 
     def evidence(self, plan: Plan, traces: np.ndarray, *look: Any) -> dict[int, Evidence]:
-        """For each cell that has news. The arguments are those of `Summarizer.evidence`."""
+        """The evidence for each cell that has news. The arguments are those of `Summarizer.evidence`."""
         cells = self._cells
         if len(cells) == 1:
             found = {0: self._summarizer.evidence(plan, traces, *look)}
@@ -60,7 +60,7 @@ class EvidenceByCell:
         return self._with_ports(self._with_ports(found, "carried", carried), "uncopied", uncopied)
 
     def _with_ports(self, found: dict[int, Evidence], field: str, ports: np.ndarray) -> dict[int, Evidence]:
-        """Only the cell of a link's lower end hears of it."""
+        """Adds the ports to the cells' evidence as `field`. Only the cell of a link's lower end hears of it."""
         if not len(ports):
             return found
         cells = self._cell_of_port.take(ports)
@@ -93,7 +93,8 @@ class EvidenceByCell:
         return Evidence(look.losses, crossings, looped, tallies, look.age_s, look.seconds)
 
     def health(self, health: MirrorHealth) -> dict[int, MirrorHealth]:
-        """A NIC that has moved is told of to the cell that should have it. Its new ToR keeps the fleet's number."""
+        """Divides a report on the mirrors among the cells. A NIC that has moved is told of to the cell that should have
+        it. Its new ToR keeps the fleet's number."""
         if len(self._cells) == 1:
             return {0: health}
         found, heard = {}, np.flatnonzero(health.copies)
@@ -108,7 +109,7 @@ class EvidenceByCell:
 
 
 def _joined(looks: list[Evidence]) -> Evidence:
-    """With the times of the first."""
+    """Several looks' evidence as one, with the times of the first."""
     if len(looks) == 1:
         return looks[0]
     losses, crossings, looped, tallies = (join([*each]) for each in zip(*(look[:4] for look in looks), strict=True))
@@ -158,7 +159,7 @@ def _by_cell_on_path(cell_of, cells, losses):
 
 @inner
 def _port_in_cell(tables, port):
-    """NONE for a link within one level that the cell's fabric lacks."""
+    """A port's number in the cell's fabric; NONE for a link within one level that the cell lacks."""
     fleet, graph = tables.fleet, tables.graph
     owner, peer = signed(fleet.owner[port]), signed(fleet.peer[port])
     node = signed(tables.node_of[owner])
@@ -171,7 +172,8 @@ def _port_in_cell(tables, port):
 
 @inner
 def _crossing_in_cell(tables, sorts, key):
-    """See `messages.crossing_key`. NONE for the second of a hop's two keys, where one does for both."""
+    """Translates a `messages.crossing_key` into the cell's numbers. NONE for the second of a hop's two keys, where one
+    does for both."""
     fleet, (rest, sort) = tables.fleet, divmod(key, sorts)
     port, way = rest >> 2, rest & 3
     node = signed(tables.node_of[fleet.owner[port] if port < len(fleet.peer) else port - len(fleet.peer)])
@@ -187,7 +189,7 @@ def _crossing_in_cell(tables, sorts, key):
 
 @kernel
 def _summed(counts):
-    """One row for each key but NONE, in the order in which they first come."""
+    """Sums the counts into one row for each key but NONE, in the order in which the keys first come."""
     size, filled = 16, 0
     while size < 2 * len(counts):
         size *= 2

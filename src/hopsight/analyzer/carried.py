@@ -18,9 +18,10 @@ BUSY_SAMPLE = 4  # chosen: a large fleet follows one run in so many over its lin
 
 
 def carried_ports(site: Site, plan: Plan, traces: np.ndarray, states: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """First, each way over a link, by the port that it leaves by; and a host's port if its NIC answered.
-    Second, for each hop of an answered run that no switch copied, the uplinks of the switch below that it may have
-    taken. Nothing else shows a switch that forwards with no mirror and no IP-in-IP."""
+    """Returns two arrays of ports that have carried probes. First, each way over a link, by the port that it leaves by;
+    and a host's port if its NIC answered. Second, for each hop of an answered run that no switch copied, the uplinks of
+    the switch below that it may have taken. Nothing else shows a switch that forwards with no mirror and no
+    IP-in-IP."""
     sample, fabric = BUSY_SAMPLE if site.rates.is_busy else 1, site.fabric
     carried, uncopied = _carried_ports(site.graph, fabric.partner, plan.segments, traces, states, sample)
     return carried, uncopied

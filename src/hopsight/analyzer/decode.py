@@ -45,7 +45,7 @@ class HopPath(BaseModel):
 
 @hot
 def _read_copy(data, closed_port, gear, switches):
-    """`inner` is where the innermost packet starts, or 0."""
+    """Reads one copy's headers. `inner` is where the innermost packet starts, or 0."""
     (gre, source), end = find_gre(data, 0, len(data)), len(data)
     kind, sequence, frame = read_gre(data, gre, end) if gre else (0, 0, 0)
     switch, mac, layers, leaving, inner, segment = sender_at(switches, source), 0, 0, False, 0, (0, 0, 0)
@@ -63,7 +63,7 @@ def _read_copy(data, closed_port, gear, switches):
 
 
 def _ends_of(packet: bytes) -> tuple[str, str] | None:
-    """Its source and its destination."""
+    """A packet's source and destination addresses."""
     layout = layout_of(packet)
     source, destination = (
         packet[layout.source_at : layout.destination_at],
@@ -82,7 +82,7 @@ class Decoder:
             self._gear = Gear(nobody, nobody, np.zeros(0, np.int8), self._switches)
 
     def decode(self, number: int, packet: bytes) -> Copy | None:
-        """None unless it is a mirror copy of an Ethernet frame."""
+        """The packet's fields; None unless it is a mirror copy of an Ethernet frame."""
         found = _read_copy(pack([packet]).data, self._closed_port, self._gear, self._switches)
         kind, sequence, switch, mac, layers, leaving, inner, segment = found
         if not (kind and (outer := _ends_of(packet))):
@@ -109,7 +109,8 @@ def _with_packet(copy: Copy, inner: bytes, flags: int, token: int, probe_id: int
 
 
 def hop_paths(copies: Iterable[Copy]) -> list[HopPath]:
-    """Hops are ordered by the layers and the TTL that a packet had left, never by when the copies came."""
+    """Groups the copies by probe, and returns each probe's path. Hops are ordered by the layers and the TTL that a
+    packet had left, never by when the copies came."""
     probes: defaultdict[tuple[str, str, int], list[Copy]] = defaultdict(list)
     for copy in copies:
         if copy.token is not None and copy.source and copy.destination:
@@ -128,7 +129,8 @@ def hop_paths(copies: Iterable[Copy]) -> list[HopPath]:
 
 
 def _switches(copies: list[Copy]) -> list[str]:
-    """A switch's egress copy has the layers and the TTL of the next one's ingress copy, and so goes before it."""
+    """The switches that made these copies, in the order of the path. A switch's egress copy has the layers and the TTL
+    of the next one's ingress copy, and so goes before it."""
     names: list[str] = []
     for copy in sorted(copies, key=lambda copy: (-copy.layers, -(copy.ttl or 0), not copy.egress)):
         if names[-1:] != [copy.switch]:

@@ -29,7 +29,8 @@ class Gear(NamedTuple):
 
 @step
 def is_leaving(gear, switch, data, gre, erspan, frame, layers, destination):
-    """The switch's own MAC comes first, since Open vSwitch gives a whole session one direction bit.
+    """Whether the copy was made as its packet left the switch. The switch's own MAC comes first, since Open vSwitch
+    gives a whole session one direction bit.
 
     On a VLAN a switch uses the VLAN's MAC, which the topology lacks. Type III then has the bit. In the other types, a
     frame that neither comes from a switch nor is addressed to this one is on the link to a host or a prober, so it

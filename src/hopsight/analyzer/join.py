@@ -54,7 +54,7 @@ def beat_at(now: float) -> int:
 
 class Join:
     def __init__(self, site: Site, counters: Counter[str], beside: "Join | None" = None) -> None:
-        """It shares its memory with the one that it works `beside`, for another version of the topology."""
+        """A join shares its memory with the one that it works `beside`, for another version of the topology."""
         self._site, self._counters = site, counters
         self._ring: Ring = beside._ring.sibling() if beside else Ring(TRACE, TRACES_HELD, len(site.fabric.prober_names))
         self._tor_of = site.fabric.nic_switch.copy()  # as the latest copies have it
@@ -128,7 +128,8 @@ def _start_traces(graph, is_open, is_usable, segments, first, homes, targets, to
 
 @step
 def _note_tor(trace, hop, switch, partner, tor_of):
-    """A host is under the ToR that its probe reaches. But the two of a pair each take some probes and some replies."""
+    """Notes a host's ToR. A host is under the ToR that its probe reaches. But the two of a pair each take some probes
+    and some replies."""
     path, nic, outward = trace["path"], trace["nic"], signed(trace["outward_hops"])
     if partner != switch and (tor_of[nic] == switch or tor_of[nic] == partner):
         if path[hop] == partner and trace["seen"] >> 2 * hop & 3:
@@ -139,7 +140,7 @@ def _note_tor(trace, hop, switch, partner, tor_of):
 
 @hot
 def join_copies(records, slots, rows, traces, level, partner, first_tor, beat, tor_of, copies):
-    """`rows` is scratch, AHEAD longer than the records."""
+    """Marks each copy's point in its probe's trace. `rows` is scratch, AHEAD longer than the records."""
     for at, record in enumerate(records):
         is_valid = record["prober"] < len(slots) and np.uint32(record["switch"]) < len(level)
         rows[at] = find_row(slots, record["prober"], signed(record["ticket"])) if is_valid else -1
@@ -196,7 +197,7 @@ def join_copies(records, slots, rows, traces, level, partner, first_tor, beat, t
 
 @step
 def expect_trace(traces, index):
-    """For a loop over a round that has left the cache, and is now at that index: fetches a later trace."""
+    """Prefetches a later trace, for a loop that is at `index` in a round that has left the cache."""
     coming = np.uint64(min(index + AHEAD, len(traces) - 1))
     expect_later(traces, coming)
     expect_later(traces[coming]["path"], 0)
@@ -204,7 +205,7 @@ def expect_trace(traces, index):
 
 @kernel
 def seen_now(traces):
-    """A copy of that column. NumPy would wait for each trace in turn."""
+    """A copy of the traces' column `seen`. NumPy would wait for each trace in turn."""
     seen = np.empty(len(traces), np.uint32)
     for index, trace in enumerate(traces):
         expect_later(traces, index + 2 * AHEAD)

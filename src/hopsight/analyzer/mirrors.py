@@ -82,7 +82,8 @@ class Mirrors:
 
 
 def with_late_replies_dated(traces: np.ndarray, late: np.ndarray, reported_beat: int) -> np.ndarray:
-    """A late reply with no copy yet may have come just before the prober's report, so its copies are not yet missed."""
+    """The traces, with the prober's report as the time of each late reply that has no copy. A late reply with no copy
+    yet may have come just before the prober's report, so its copies are not yet missed."""
     late = late[late < len(traces)]
     uncopied = late[traces["seen"][late] >> 2 * traces["outward_hops"][late] == 0]
     if len(uncopied):
@@ -93,7 +94,7 @@ def with_late_replies_dated(traces: np.ndarray, late: np.ndarray, reported_beat:
 
 @step
 def _add(count, due, seen):
-    """Bit 0 is a hop's ingress, and bit 1 its egress."""
+    """Counts the copies that were due and missed at one hop. Bit 0 is a hop's ingress, and bit 1 its egress."""
     missed = due & ~seen
     count[DUE] += due - (due >> 1)
     count[MISSED] += missed - (missed >> 1)
@@ -125,7 +126,8 @@ def _count_run(counts, row, traces, unanswered, start, hop, switch, points, usua
 
 @hot
 def _count(counts, segments, traces, unanswered, egress, first_tor, usual, beat):
-    """`usual` gets the small copies that no policer can have taken, which show what the way here loses."""
+    """Counts each mirror's due and missed copies in a round. `usual` gets the small copies that no policer can have
+    taken, which show what the way here loses."""
     start = 0
     for row in segments:
         for _ in range(row["runs"] if row["marked"] else 0):
@@ -145,13 +147,13 @@ def _count(counts, segments, traces, unanswered, egress, first_tor, usual, beat)
 
 @step
 def _too_many(due, missed, share):
-    """By two standard deviations, and half a copy."""
+    """Whether more than that share of copies was missed, by two standard deviations and half a copy."""
     return missed > share * due + 2 * np.sqrt(share * due) + 0.5
 
 
 @step
 def is_lossy(counts, switch, is_followed):
-    """Whether it has missed too many copies of that sort, in this batch or lately."""
+    """Whether the switch's mirror has missed too many copies of that sort, in this batch or lately."""
     for kind in range(LARGE):
         if kind & FOLLOWED or not is_followed:
             now, before = counts.batch[switch, kind], counts.lately[switch, kind]
@@ -180,8 +182,9 @@ def is_on(counts, switch):
 
 @step
 def copies_large(counts, switch):
-    """A full-sized packet's copy is longer than the packet, and may not fit the way here. Earlier ones do not show
-    that it still does: above hosts that never answer, no copy that is too long is ever known to have been due."""
+    """Whether the switch's mirror is seen to copy large probes in this batch. A full-sized packet's copy is longer than
+    the packet, and may not fit the way here. Earlier ones do not show that it still does: above hosts that never
+    answer, no copy that is too long is ever known to have been due."""
     now, before = counts.batch[switch, LARGE], counts.lately[switch, LARGE]
     if now[DUE] == now[MISSED]:
         return False

@@ -18,7 +18,7 @@ class Numbering:
         _count_in_a_row(records, self._in_a_row)
 
     def unnumbered(self) -> np.ndarray:
-        """Their addresses, which mean the same in every cell and version of the topology."""
+        """The addresses of those switches, which mean the same in every cell and version of the topology."""
         return self._fabric.address[(self._in_a_row == IN_A_ROW) & (self._fabric.erspan > 1)].astype(np.uint32)
 
 

@@ -73,8 +73,8 @@ def tally(tallies, node, what, count):
 
 @inner
 def count_hops(tallies, row, trace, prober, first_hop, last_hop, probes):
-    """Hops -1 and `hops` are the prober. The baseline is spread evenly over each switch's ports, and too thinly to be
-    worth counting for each."""
+    """Adds the probes to the count of each port between those hops. Hops -1 and `hops` are the prober. The baseline is
+    spread evenly over each switch's ports, and too thinly to be worth counting for each."""
     graph, path, outward, hops = tallies.graph, trace["path"], signed(trace["outward_hops"]), signed(trace["hops"])
     base, runs = len(graph.level) * TALLIES + len(graph.peer), probes / row["run"]
     for hop in range(first_hop, last_hop + 1 if probes else first_hop):
@@ -101,7 +101,7 @@ def count_passed(tallies, port):
 
 @inner
 def count_links(tallies, trace, prober, reach):
-    """Those that a run of loopbacks got over."""
+    """Counts the links that a run of loopbacks got over."""
     graph, behind = tallies.graph, prober
     for hop in range((reach >> 1) + 1):
         if not is_pinned_at(trace["nic"], hop - 1, signed(trace["hops"])):
@@ -113,9 +113,9 @@ def count_links(tallies, trace, prober, reach):
 
 @inner
 def _needs_routed_probes(tallies, switch, cut, sent_at):
-    """Whether they are to measure its mirror. They cannot show the runs that it misses whole, so loopbacks do better.
-    But where none gets through, a mirror that is overrun would go on reading sound. `cut` is how many copies it
-    missed at the end of this run."""
+    """Whether routed probes are to measure the switch's mirror. They cannot show the runs that it misses whole, so
+    loopbacks do better. But where none gets through, a mirror that is overrun would go on reading sound. `cut` is how
+    many copies it missed at the end of this run."""
     if sent_at < tallies.planned_at[switch] + UNLOOPED_S:
         return False
     if cut >= LEAST_CUT:
@@ -136,7 +136,8 @@ def _after_first_copy(seen, passed, point):
 
 @inner
 def tally_copies(tallies, row, trace, seen, passed, sprayed, sent_at):
-    """For one run. `passed` has the point up to which each of its probes' copies were due."""
+    """Counts the copies that were due and missed at each mirror for one run. `passed` has the point up to which each of
+    its probes' copies were due."""
     for point in range(2 * trace["hops"]):
         hop, switch = point >> 1, signed(trace["path"][point >> 1])
         if switch == NONE or sprayed >> hop & 1:
@@ -170,7 +171,7 @@ def tally_copies(tallies, row, trace, seen, passed, sprayed, sent_at):
 
 @inner
 def _only_between(graph, lower, upper):
-    """NONE if several switches join those two."""
+    """The one switch that joins those two; NONE if several do."""
     between, choices = NONE, 0
     for port in range(graph.sides[2 * lower + UPPER], graph.sides[2 * lower + UPPER + 1]):
         peer = signed(graph.peer[port])
@@ -181,9 +182,10 @@ def _only_between(graph, lower, upper):
 
 @inner
 def count_passes(tallies, row, trace, seen, prober, out, back):
-    """Of so many probes that got through, on the way out and on the way back. A switch that made no copy is known if
-    they had no other way between the two that did. Nothing else shows that it still forwards, once it has lost its
-    mirror and no loopback can visit it. Its links get the count only of a long run: a short one may lack a copy."""
+    """Counts the hops of a run's probes that got through: `out` of them on the way out, and `back` on the way back. A
+    switch that made no copy is known if they had no other way between the two that did. Nothing else shows that it
+    still forwards, once it has lost its mirror and no loopback can visit it. Its links get the count only of a long
+    run: a short one may lack a copy."""
     path, outward, hops, named = trace["path"], signed(trace["outward_hops"]), signed(trace["hops"]), 0
     for hop in range(1, hops - 1 if out + back else 0):
         if path[hop] == NONE and seen >> 2 * hop - 2 & 3 and seen >> 2 * hop + 2 & 3:

@@ -34,7 +34,7 @@ SMALL_AHEAD = 6  # measured: the switch of a small copy is fetched so many packe
 
 @inner
 def _find_frame(data, at):
-    """Where it starts, or 0; and the last bytes of the sequence number and of the clock."""
+    """Returns where the mirrored frame starts, or 0; and the last bytes of the sequence number and of the clock."""
     if get8(data, at) == 0x45 and get32(data, at + 6) & 0x1FFF00FF == GRE:
         flags, protocol, version = get16(data, at + 20), get16(data, at + 22), get8(data, at + HEADER) >> 4
         if flags == GRE_SEQUENCE and protocol == ERSPAN_3 and version == 2 and not get8(data, at + HEADER + 10) & 0x7C:
@@ -59,7 +59,7 @@ def _find_packet(data, frame, end):
 
 @inner
 def _read_packet(data, packet, end, closed_port):
-    """Its record's `flags`, or 0; its token; the prober's and the target's addresses; its port; and its `digest`."""
+    """Returns a packet's record `flags` or 0, its token, its prober's and target's addresses, its port and `digest`."""
     if packet + RESET_BYTES <= end and get8(data, packet) == 0x45 and get8(data, packet + 9) == TCP:
         payload, flags = get16(data, packet + 2) - RESET_BYTES, get8(data, packet + 33)
         source, destination = get32(data, packet + 12), get32(data, packet + 16)

@@ -73,7 +73,7 @@ def _vanish_singly(sent):
 
 @step
 def _left_in_company(sent, start, stop):
-    """Whether those on either side of this run all left a trace."""
+    """Whether the probes on either side of this run all left a trace."""
     if start < COMPANY or stop + COMPANY > len(sent.traces):
         return False
     for offset in range(COMPANY):
@@ -113,7 +113,7 @@ def _is_shown_by_numbers(run, place, egress):
 
 @step
 def _would_have_copied(counts, traces, switch, point, start, stop, later, is_large):
-    """`later` has the points that copied a later probe of the run."""
+    """Whether the mirror would have copied the probe. `later` has the points that copied a later probe of the run."""
     if later >> point & 1:
         return not is_lossy(counts, switch, True)
     if is_lossy(counts, switch, False) or _is_cut_off(traces, start, stop, point):
@@ -123,7 +123,7 @@ def _would_have_copied(counts, traces, switch, point, start, stop, later, is_lar
 
 @step
 def _ending_near_host(sent, counts, egress, index, start, stop, later, row):
-    """For a routed probe of whose reply there is no copy."""
+    """Where a routed probe ended if there is no copy of its reply."""
     traces, last, is_large = sent.traces, last_point(sent.traces[index]["seen"]), row["large"] != 0
     to_host = 2 * signed(traces[index]["outward_hops"]) - 1
     tor = signed(traces[index]["path"][to_host >> 1])
@@ -183,7 +183,8 @@ def judge(sent: Round, counts: Counts, egress: np.ndarray, outcomes: np.ndarray)
 
 @hot
 def doubt_at_pairs(sent: Round, counts: Counts, partner: np.ndarray, outcomes: np.ndarray) -> None:
-    """A probe to a bonded server, or its reply, may have passed either ToR. So both mirrors must have been working."""
+    """Doubts outcomes at bonded servers. A probe to a bonded server, or its reply, may have passed either ToR. So both
+    mirrors must have been working."""
     for index, trace in enumerate(sent.traces):
         outward = signed(trace["outward_hops"])
         if not sent.unanswered[index] or trace["nic"] < 0 or trace["seen"] >> 2 * outward or trace["changed"]:
@@ -197,8 +198,9 @@ def doubt_at_pairs(sent: Round, counts: Counts, partner: np.ndarray, outcomes: n
 
 @kernel
 def doubt_in_gaps(sent: Round, switches: int, outcomes: np.ndarray) -> None:
-    """A mirror that worked in the batch may have been dark in this round, just as its hosts were silent. So where many
-    probes end above a ToR that copied nothing of the round, its missing copies show nothing."""
+    """Doubts outcomes that rest on a dark mirror. A mirror that worked in the batch may have been dark in this round,
+    just as its hosts were silent. So where many probes end above a ToR that copied nothing of the round, its missing
+    copies show nothing."""
     has_copied, ended_above = np.zeros(switches, np.bool_), np.zeros(switches, np.int32)
     for index, trace in enumerate(sent.traces):
         if _is_short_of_tor(sent, outcomes, index):
@@ -218,7 +220,7 @@ def doubt_in_gaps(sent: Round, switches: int, outcomes: np.ndarray) -> None:
 
 @step
 def _is_short_of_tor(sent, outcomes, index):
-    """Whether it is put on the network, and its last copy is from the switch just above its ToR."""
+    """Whether the probe's loss is put on the network, and its last copy is from the switch just above its ToR."""
     trace = sent.traces[index]
     if not sent.unanswered[index] or trace["nic"] < 0 or trace["changed"]:
         return False

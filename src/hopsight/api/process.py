@@ -120,7 +120,8 @@ def run(config: Config, name: str) -> None:
         )
 
         def must_start_over() -> bool:
-            """A configuration that changed together with the topology is taken up with it, as by the other roles."""
+            """Whether the configuration and the topology have both changed. A configuration that changed together with
+            the topology is taken up with it, as by the other roles."""
             if not (topology.outdated and topology.filed == tracker.fabric.fingerprint):
                 return False
             topology.fabric = tracker.fabric

@@ -116,7 +116,7 @@ class ApiNode:
 
     @property
     def fabric(self) -> Fabric:
-        """It may change at any moment, so a picture's numbers go with the picture's own."""
+        """The present topology. It may change at any moment, so a picture's numbers go with the picture's own."""
         return self.tracker.fabric
 
     def status(self) -> Status:
@@ -203,7 +203,7 @@ async def _explain(_: Request, error: Exception) -> Response:
 
 
 async def _explain_invalid(_: Request, error: RequestValidationError) -> Response:
-    """As the framework does, but for the value, which may be one that JSON cannot hold."""
+    """Answers 422 as the framework does, but leaves out the value, which may be one that JSON cannot hold."""
     mistakes = [{part: mistake[part] for part in ("type", "loc", "msg")} for mistake in error.errors()]
     return JSONResponse({"detail": mistakes}, 422)
 
@@ -239,7 +239,7 @@ def prometheus_metrics(node: Node) -> Response:
 
 
 async def _confirmed_picture(node: ApiNode, request: Request) -> tuple[Picture, AlertState]:
-    """It may wait out an election. A node that is stale already answers at once."""
+    """The confirmed picture, which may wait out an election. A node that is stale already answers at once."""
     async with FROM_MEMORY.turn(request):
         if (picture := node.tracker.picture()).stale:
             return picture, node.tracker.alerts
@@ -332,7 +332,8 @@ async def _as_of(
         Query(ge=0, lt=2**62, description="the header `Hopsight-As-Of` of a GET. No later change is undone"),
     ] = None,
 ) -> AsyncIterator[int]:
-    """A request without one may be of any age, so it counts as older than every change."""
+    """The moment as of which a change was asked for. A request without one may be of any age, so it counts as older
+    than every change."""
     await run_sync(node.ledger.revision)  # a node that is cut off waits here, while its client may give up
     await _drop_if_abandoned(request)
     try:

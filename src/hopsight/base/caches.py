@@ -9,7 +9,7 @@ Method = TypeVar("Method", bound=Callable[..., Any])
 
 
 def cached_method(method: Method, size: int) -> Method:
-    """It makes no cycle, so the object is freed as soon as it is dropped. A node may never run a full collection, and
-    each version of the topology would then stay in its memory."""
+    """Caches a method with no cycle, so that its object is freed as soon as it is dropped. A node may never run a full
+    collection, and each version of the topology would then stay in its memory."""
     bound: Any = method
     return cast(Method, lru_cache(size)(partial(bound.__func__, weakref.proxy(bound.__self__))))

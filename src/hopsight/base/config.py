@@ -68,7 +68,7 @@ class Service(Strict):
 
     @property
     def local(self) -> str:
-        """Where its own machine reaches it."""
+        """The address at which the service's own machine reaches it."""
         host, port = split_address(str(self.listen))
         return f"{LOOPBACK if host == '0.0.0.0' else host}:{port}"
 
@@ -139,7 +139,8 @@ class Probing(Strict):
     @field_validator("classes")
     @classmethod
     def _marks_stand_out(cls, classes: dict[str, TrafficClass]) -> dict[str, TrafficClass]:
-        """Switches would mirror every unmarked probe, or put two classes' marked ones in one queue."""
+        """Refuses a mark that is also a `dscp` or another mark: switches would mirror every unmarked probe, or put two
+        classes in one queue."""
         taken = {traffic.dscp: f"the dscp of {name}" for name, traffic in classes.items()}
         for name, traffic in classes.items():
             if traffic.mark in taken:
@@ -165,8 +166,9 @@ class Probing(Strict):
         return [*dict.fromkeys(traffic.mark for traffic in self.classes.values())]
 
     def in_families(self, families: tuple[int, ...]) -> Self:
-        """With each class once for each family that is probed, which is how the roles see them. With two families they
-        take turns, and are called `storage/IPv4` and `storage/IPv6`; or just `IPv4` and `IPv6` if there was one."""
+        """These settings with each class once for each family that is probed, which is how the roles see them. With two
+        families they take turns, and are called `storage/IPv4` and `storage/IPv6`; or just `IPv4` and `IPv6` if there
+        was one."""
         if 6 not in families or any(traffic.family == 6 for traffic in self.classes.values()):
             return self
         classes = {}
@@ -409,7 +411,7 @@ class Config(Strict):
 
     @model_validator(mode="after")
     def _a_name_for_each_node(self) -> Self:
-        """Status, the counters, the disks and the logs all go by name alone."""
+        """Refuses a bad or repeated name. Status, the counters, the disks and the logs all go by name alone."""
         section_of: dict[str, str] = {}
         for section in NODES:
             for name in getattr(self, section):
@@ -442,7 +444,8 @@ class Config(Strict):
 
     @model_validator(mode="after")
     def _one_archive_for_all(self) -> Self:
-        """The default is a folder on each machine's own disk, and nothing is archived until two nodes share one."""
+        """Refuses the default archive for api nodes on different machines. The default is a folder on each machine's
+        own disk, and nothing is archived until two nodes share one."""
         hosts = {split_address(api.http.reach)[0] for api in self.apis.values() if not is_loopback(api.http.reach)}
         if len(hosts) == len(self.apis) > 1 and not (self.archive.url or "path" in self.archive.model_fields_set):
             raise ValueError("archive: the api nodes are on different machines, so give a `url`, or a shared `path`")
@@ -498,7 +501,8 @@ def read_secret(path: Path, field: str) -> bytes:
 
 
 def _current_folder(path: Path) -> Path:
-    """For files that are read again. It may be a link, which is switched to each new release of the configuration."""
+    """The folder of files that are read again. It may be a link, which is switched to each new release of the
+    configuration."""
     path = path.absolute()
     with suppress(OSError):  # raised for the first that is no link
         for _ in range(MOST_LINKS):
@@ -507,7 +511,7 @@ def _current_folder(path: Path) -> Path:
 
 
 def load_config(path: Path) -> Config:
-    """Relative paths in the file count from its folder."""
+    """Reads the configuration. Relative paths in the file count from its folder."""
     config, folder = read_model(path, Config), path.resolve().parent
     config.path, config.home = path.absolute(), Path(os.environ.get(HOME_VARIABLE, folder))
     config._as_written = config.topology, config.security.tokens_file

@@ -42,7 +42,8 @@ def _sources(file: Path) -> frozenset[Path]:
 
 @functools.cache
 def _cache_folder(file: Path) -> str:
-    """Numba checks only a function's own file, so a change to any code that it may inline moves its cache."""
+    """The folder for a file's compiled loops. Numba checks only a function's own file, so a change to any code that it
+    may inline moves its cache."""
     stamp = hashlib.sha256(b"".join(path.read_bytes() for path in sorted(_sources(file))))
     stamp.update(str(numba.config.BOUNDSCHECK).encode())
     home = PACKAGE / "__pycache__" if os.access(PACKAGE, os.W_OK) else Path.home() / ".cache" / "hopsight"

@@ -93,7 +93,7 @@ class Loss(BaseModel):
 
     @classmethod
     def measured(cls, lost: float, of: float) -> "Loss":
-        """With the 95% interval of a Poisson rate, by the Wilson-Hilferty approximation."""
+        """A loss with the 95% interval of a Poisson rate, by the Wilson-Hilferty approximation."""
         low, high = (
             max(0, n * (1 - 1 / (9 * n) + z / (3 * n**0.5)) ** 3) if n else 0
             for n, z in ((lost, -1.96), (lost + 1, 1.96))
@@ -168,7 +168,8 @@ class Part(BaseModel):
 
     @property
     def place(self) -> tuple[str | None, str | None, int | None]:
-        """A host may have two ports on one switch, so the peer alone does not name a link."""
+        """What tells this part from its switch's others. A host may have two ports on one switch, so the peer alone
+        does not name a link."""
         return (self.peer, self.interface, None) if self.peer else (None, None, self.chip)
 
     @property
@@ -178,7 +179,7 @@ class Part(BaseModel):
 
     @property
     def may_be_whole_switch(self) -> bool:
-        """Whether it names a link, and lists a fault of the switch itself as the other cause."""
+        """Whether the part names a link, and lists a fault of the switch itself as the other cause."""
         return bool(self.peer and self.either and [it.kind for it in self.either.causes[:2]] == ["link", "fault"])
 
     @property
@@ -202,7 +203,8 @@ class _Heading(BaseModel):
 
 
 class AlertEvent(Part, _Heading):
-    """With several `parts` its own fields are the gravest one's, but `servers_affected` counts those of all."""
+    """One change to a switch's alert. With several `parts` its own fields are the gravest one's, but `servers_affected`
+    counts those of all."""
 
     parts: list[Part] = []  # each faulty part, the gravest first, if there are several
     open_faults: list[Part] = []  # if several were proved: where each is. It resolves only once all have ended
@@ -224,13 +226,14 @@ class AlertEvent(Part, _Heading):
 
     @property
     def suspects(self) -> list[str]:
-        """Its switch, and the others of its group."""
+        """The event's switch, and the others of its group."""
         causes = self.either.causes if self.either and self.is_of_group else []
         return [*dict.fromkeys([self.switch, *(switch for cause in causes for switch in cause.switches)])]
 
     @property
     def is_of_group(self) -> bool:
-        """Whether it is only filed under its switch, and nothing has been proved of that: see alerts/groups.py."""
+        """Whether the event is only filed under its switch, and nothing has been proved of that: see
+        alerts/groups.py."""
         return self.either is not None and not self.signature
 
     @property
@@ -249,12 +252,13 @@ class AlertEvent(Part, _Heading):
         return self.without_evidence().model_copy(update=taken | kept)
 
     def as_claim(self) -> "AlertEvent":
-        """With an acknowledgement's evidence back in its place, for a localizer that never saw the event before it."""
+        """The event with an acknowledgement's evidence back in place, for a localizer that never saw the one before."""
         kept = self.acknowledged_evidence
         return self.model_copy(update={"evidence": kept, "acknowledged_evidence": []}) if kept else self
 
     def without_evidence(self) -> "AlertEvent":
-        """For an event that repeats this claim and is no news. Its `parts` keep theirs, for the next update."""
+        """The event without evidence, for one that repeats this claim and is no news. Its `parts` keep theirs, for the
+        next update."""
         return self.model_copy(update={"evidence": [], "acknowledged_evidence": [], "grew": None})
 
     def names_link_of(self, other: "AlertEvent") -> bool:
@@ -267,7 +271,7 @@ MAINTENANCE_S, LONGEST_MAINTENANCE_S = 4 * 3600, 7 * 86_400
 
 
 class Maintenance(BaseModel):
-    """Until this is ended or expires, the ledger takes no new alert for the switch."""
+    """Planned work on a switch. Until it is ended or expires, the ledger takes no new alert for that switch."""
 
     switch: str
     by: str
@@ -279,11 +283,11 @@ class Maintenance(BaseModel):
     @computed_field  # type: ignore[prop-decorator]
     @property
     def until(self) -> float:
-        """When it expires, by its writer's wall clock."""
+        """When the maintenance expires, by its writer's wall clock."""
         return self.at + self.for_s
 
     def is_in_force(self, now: float) -> bool:
-        """Of one that the ledger holds. `now` is the reader's wall clock."""
+        """Whether a maintenance that the ledger holds is in force. `now` is the reader's wall clock."""
         return self.is_timed or now < self.until
 
 

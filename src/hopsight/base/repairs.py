@@ -30,7 +30,7 @@ class LabelImport(Signed, frozen=True):
 
 
 class LabelChange(BaseModel, frozen=True):
-    """Of a label that had hosts. At its removal it loses them all."""
+    """A change to a label that had hosts. At its removal it loses them all."""
 
     at: float
     began: float = Field(description="the label's `start`")

@@ -19,7 +19,7 @@ KEY_BYTES = 4
 
 
 def age_codes(ages_s: np.ndarray) -> np.ndarray:
-    """Rounded up, so that nothing seems newer than it is."""
+    """Each age as one byte, rounded up so that nothing seems newer than it is."""
     steps = np.ceil(ages_s / AGE_STEP_S).clip(0)
     return np.where(steps < UNCOPIED, steps, NEVER).astype(np.uint8)
 
@@ -64,8 +64,8 @@ class Rows:
 
 
 class LinkRows(Rows):
-    """For links in any order, each given by its later switch and the other's address. A switch's row keeps that order:
-    its uplinks, and then its links to earlier switches of its own level."""
+    """The rows for links in any order, each given by its later switch and the other's address. A switch's row keeps
+    that order: its uplinks, and then its links to earlier switches of its own level."""
 
     def __init__(self, switches: np.ndarray, addresses: np.ndarray, size: int) -> None:
         self._order = np.argsort(switches, kind="stable")

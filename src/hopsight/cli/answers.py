@@ -91,7 +91,8 @@ def show_impact(impact: Impact) -> None:
 
 
 def show_surroundings(client: Client, switch: str) -> None:
-    """Of its open alert, which has been shown already. An api node of an earlier release has none of this."""
+    """Shows the servers and port counters behind a switch's open alert. An api node of an earlier release has none of
+    this."""
     with suppress(Refused, ApiUnavailable):
         show_impact((repairs := RepairClient(client)).impact(switch, NAMES_SHOWN))
         counters = repairs.port_counters(switch)

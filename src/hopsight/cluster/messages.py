@@ -103,9 +103,9 @@ def cell_of(traffic, is_pinned, is_large):
 
 @step
 def crossing_key(slot, other_side, cell, classes):
-    """Slot 2p counts what entered by port p, and 2p + 1 what left by it; `other_side` is that of the hop's other port.
-    Where the ports are not known, or not worth counting, the slot is twice all ports plus 2n plus the side by which
-    it entered node n, and `other_side` is that by which it left."""
+    """The key under which crossings are counted. Slot 2p counts what entered by port p, and 2p + 1 what left by it;
+    `other_side` is that of the hop's other port. Where the ports are not known, or not worth counting, the slot is
+    twice all ports plus 2n plus the side by which it entered node n, and `other_side` is that by which it left."""
     return (slot * 2 + other_side) * classes * SORTS + cell
 
 
@@ -210,7 +210,7 @@ class UpperCounts(NamedTuple):
 
 
 class SideCounts(NamedTuple):
-    """Of one round's loopbacks from a switch over its link to another of its level, in one class."""
+    """Counts of one round's loopbacks from a switch over its link to another of its level, in one class."""
 
     switch: str
     peer: str
@@ -309,12 +309,13 @@ class Peers(Protocol):
     def send(self, role: str, name: str, message: tuple) -> None: ...
 
     def live(self, role: str) -> list[str]:
-        """Those with which messages now pass both ways, in order of name, this node included."""
+        """The nodes with which messages now pass both ways, in order of name, this one included."""
         ...
 
 
 def active_localizers(peers: Peers) -> list[str]:
-    """One gives the orders. The others hear the same evidence, so one can take over at once even if two fail."""
+    """The localizers that hear the evidence. One gives the orders, and another can take over at once even if two
+    fail."""
     return peers.live(LOCALIZER)[:3]
 
 
@@ -322,5 +323,6 @@ class LedgerClient(Protocol):
     """A node's link to the ledger. `then` gets the result later, or an exception if the ledger was unavailable."""
 
     def ask(self, method: str, *args: object, then: Callable[[Any], None], by: float = np.inf) -> None:
-        """Calls are made, and answered, in order. One that cannot be begun `by` that time fails unsent."""
+        """Calls the ledger without waiting, and gives `then` the answer. Calls are made, and answered, in order. One
+        that cannot be begun `by` that time fails unsent."""
         ...

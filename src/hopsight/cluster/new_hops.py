@@ -13,8 +13,9 @@ from hopsight.topology.renumbering import Renumbering, renumbered
 
 
 def losses_in(change: Renumbering, losses: np.ndarray) -> np.ndarray:
-    """With their paths in the target's numbers. On a routed probe's, a new switch becomes a hop that no copy showed.
-    Links are judged by a loopback's whole route, so there a switch with the same neighbours stands in."""
+    """The losses with their paths in the target version's numbers. On a routed probe's, a new switch becomes a hop that
+    no copy showed. Links are judged by a loopback's whole route, so there a switch with the same neighbours stands
+    in."""
     if change.keeps_links or not len(losses):
         return losses
     hops, last_hop = np.arange(losses["path"].shape[1]), (losses["last"] >> 1).astype(np.int64)[:, None]

@@ -17,8 +17,9 @@ SCHED_ATTR = struct.Struct("IIQiIQQQ")  # size, policy, flags, nice value, prior
 
 
 def put_sender_first() -> None:
-    """For the calling thread, which wakes for each train. If it then has to wait for a core, trains leave in bunches
-    and miss short outages. From Linux 6.12, a thread that asks for short turns need not wait out another's."""
+    """Raises the priority of the calling thread, which wakes for each train. If it then has to wait for a core, trains
+    leave in bunches and miss short outages. From Linux 6.12, a thread that asks for short turns need not wait out
+    another's."""
     thread = threading.get_native_id()
     with suppress(PermissionError):  # only root may lower a nice value
         os.setpriority(os.PRIO_PROCESS, thread, os.getpriority(os.PRIO_PROCESS, thread) - SENDERS_LEAD)
@@ -29,7 +30,8 @@ def put_sender_first() -> None:
 
 
 def set_nice(leader: int, nice: int) -> bool:
-    """For the group and session that a process leads. Returns whether that is allowed: only root may lower it."""
+    """Sets the nice value of the group and session that a process leads. Returns whether that is allowed: only root may
+    lower it."""
     try:
         os.setpriority(os.PRIO_PGRP, leader, nice)
     except OSError:
@@ -39,7 +41,7 @@ def set_nice(leader: int, nice: int) -> bool:
 
 
 def _set_for_session(leader: int, nice: int) -> None:
-    """Linux may share the CPU among sessions first."""
+    """Sets the nice value of a process's whole session. Linux may share the CPU among sessions first."""
     for _ in range(MOST_TURNS):
         try:
             Path(f"/proc/{leader}/autogroup").write_text(str(nice))

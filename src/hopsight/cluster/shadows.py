@@ -40,7 +40,7 @@ class Shadowed(NamedTuple):
     age_s: float = 0.0  # since they were sent
 
     def fits(self, fabric: Fabric, classes: int) -> bool:
-        """Whether all its numbers are that fabric's. Compiled loops rely on it."""
+        """Whether all the message's numbers are that fabric's. Compiled loops rely on it."""
         rows, is_looped = self.rows, self.rows["nic"] < 0
         is_known = (rows["nic"] < len(fabric.nic_switch)) & (rows["traffic"] < classes) & (rows["large"] < 2)
         is_known &= (rows["fate"] <= PASSED) & (rows["hops"] <= MAX_HOPS) & (is_looped == (rows["hops"] > 0))

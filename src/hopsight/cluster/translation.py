@@ -36,7 +36,8 @@ NOT_YET_WATCHED |= {"own_reasons": Reason.not_probed, "link_sightings": b"", "po
 
 
 def translated(message: Any, fleet: Renumbering, cell: Renumbering, classes: int) -> Any:
-    """`cell` is for the fields that are in the numbers of a cell's small fabric. The message itself is not changed."""
+    """The message in another topology's numbers. `cell` is for the fields that are in the numbers of a cell's small
+    fabric. The message itself is not changed."""
     sorts = SORTS * classes
     match message:
         case Copies() if not fleet.keeps_nodes:
@@ -94,7 +95,7 @@ def segments_in(change: Renumbering, segments: np.ndarray) -> np.ndarray:
 
 
 def renumber_segments(change: Renumbering, segments: np.ndarray) -> np.ndarray:
-    """In place. Returns whether the target has what each is for."""
+    """Renumbers the segments in place. Returns whether the target has what each is for."""
     rows, is_kept = np.frombuffer(bytearray(segments.tobytes()), SEGMENT), np.zeros(len(segments), bool)
     if len(rows):  # a copy, since a loop is compiled anew for rows that lie apart, which would stall a prober
         _renumber_segments(rows, change.nics, change.racks, change.switches, change.ports, is_kept)
@@ -130,7 +131,8 @@ def with_paths(rows: np.ndarray, **changes: Renumbering) -> np.ndarray:
 
 
 def _rows(rows: np.ndarray, **tables: np.ndarray) -> np.ndarray:
-    """Each keyword is a field, with the table for it."""
+    """The rows with their fields renumbered, less those that name what is gone. Each keyword is a field, with the table
+    for it."""
     for field, table in tables.items() if len(rows) else ():
         found = renumbered(table, rows[field])
         is_known = (found >= 0) == (rows[field] >= 0)
@@ -140,7 +142,8 @@ def _rows(rows: np.ndarray, **tables: np.ndarray) -> np.ndarray:
 
 
 def _counts(counts: np.ndarray, change: Renumbering, table: np.ndarray, keys: int) -> np.ndarray:
-    """Each entry of the table has so many `keys` in a row."""
+    """The counts with their keys renumbered, less those of what is gone. Each entry of the table has so many `keys` in
+    a row."""
     if not len(counts) or change.keeps_all or (change.keeps_nodes and table is change.nodes):
         return counts
     entries = counts["key"] // keys

@@ -28,8 +28,8 @@ _last_names: dict[str, tuple[bytes, list[str]]] = {}
 
 
 def columns_of(fabric: Fabric) -> Columns:
-    """A port to a switch has that one's address, and NICs are on their ports in order. Raises ValueError for a fabric
-    that has no such form."""
+    """A fabric as packed columns, in which a small change makes a small difference. A port to a switch has that one's
+    address, and NICs are on their ports in order. Raises ValueError for a fabric that has no such form."""
     values = {field.name: getattr(fabric, field.name) for field in fields(fabric)}
     kind, peer = values.pop("port_kind"), values.pop("port_peer")
     own = np.where(kind == TO_NIC, peer + 1 - np.cumsum(kind == TO_NIC, dtype=np.int32), peer) * KINDS + kind
@@ -41,7 +41,7 @@ def columns_of(fabric: Fabric) -> Columns:
 
 
 def fabric_from(columns: Columns) -> Fabric:
-    """It never holds the interpreter for long, so a node's other threads keep their pace."""
+    """Builds a fabric. It never holds the interpreter for long, so a node's other threads keep their pace."""
     values = {name: _unpacked(name, column) for name, column in columns.items()}
     built: dict[str, Any] = {name: np.cumsum(values[name], dtype=np.int32) for name in ("port_start", "nic_switch")}
     built["port_kind"], built["port_peer"] = _read_ports(values["ports"], address_table(values["address"]))
@@ -70,7 +70,7 @@ def difference(old: Columns, new: Columns) -> Changes:
 
 
 def patched(old: Columns, changes: Changes) -> Columns:
-    """Without any column that only a newer build knows. Raises LedgerUnavailable."""
+    """The columns with the changes made, less any that only a newer build knows. Raises LedgerUnavailable."""
     found = {}
     for name in changes.keys() & old.keys():
         (checksum, pieces), parts, end = changes[name], list[bytes](), 0
@@ -84,7 +84,7 @@ def patched(old: Columns, changes: Changes) -> Columns:
 
 
 def _pieces(old: bytes, new: bytes) -> list[Piece]:
-    """zstd, given the old as its dictionary, took up to 88 kB for one host: see journal/cost-of-a-change.md."""
+    """Cuts `new` into pieces of `old`. zstd with a dictionary did far worse: see journal/cost-of-a-change.md."""
     ours, theirs = np.frombuffer(new, np.uint8), np.frombuffer(old, np.uint8)
     pieces, at, start, skipped = list[Piece](), 0, 0, 0
     while at < len(new):
@@ -132,7 +132,7 @@ def _unpacked(name: str, column: bytes) -> Any:
 
 
 def _names_in(text: bytes, old_text: bytes, old_names: list[str]) -> list[str]:
-    """Only the names that are not in a stretch of the old text are decoded."""
+    """The names in a text. Only those that are not in a stretch of the old text are decoded."""
     if text == old_text:
         return old_names
     names, unread, end, counted, row = list[str](), list[bytes](), 0, 0, 0

@@ -118,7 +118,7 @@ class History:
         return self._ledger.alert_news(cursor)
 
     def stored_alerts(self, cursor: int, limit: int = ALERTS_PER_READ) -> tuple[list[AlertEvent], int, Lineage]:
-        """As `alert_news`, but with the events that were moved to the archive. Raises Hole."""
+        """What `alert_news` gives, but with the events that were moved to the archive. Raises Hole."""
         events, end, lineage = self._ledger.alert_news(cursor, limit)
         if len(events) < min(limit, end - cursor):
             events = self.alert_reader.rest_of_page(lineage, cursor, limit)
@@ -184,7 +184,7 @@ class History:
         return times_written(self._etcd.read(get(keys.SEAL_COUNTER))[0])
 
     def find_seal(self, probe_id: int) -> Seal | None:
-        """None if the probe was never planned, has no outcome yet, or is past its retention. Raises Hole."""
+        """A probe's seal; None if it was never planned, has no outcome yet, or is past its retention. Raises Hole."""
         batch = batch_of(probe_id)
         sealed, pending = self._etcd.read(
             get(keys.numbered(keys.SEAL, batch)), get(keys.numbered(keys.OPEN, batch), keys_only=True)
@@ -195,7 +195,8 @@ class History:
         return seal if seal and probe_id - batch < seal.intent.count else None
 
     def _witness_at(self, feed: Feed, position: int) -> int | None:
-        """See `witnesses`. None if that record is past its retention, or lost from the archive."""
+        """The checksum of the record at that position: see `witnesses`. None if that record is past its retention, or
+        lost from the archive."""
         with suppress(Hole, Expired):
             if feed == "alerts":
                 events = self.stored_alerts(position - 1, limit=1)[0]
@@ -231,7 +232,7 @@ class History:
             yield position, next(seals) if selection.wants(batch) else None
 
     def _archived(self, cursor: int, order: Order, selection: Selection) -> Iterator[tuple[int, Seal | None]]:
-        """As `_recent`, to the end of one file."""
+        """Yields seals as `_recent` does, from the archive and to the end of one file."""
         segment = next(self._index.segments(cursor + 1, per_read=1), None)
         if segment is None or segment.first > cursor + 1:
             oldest = next(self._index.segments(per_read=1), None)

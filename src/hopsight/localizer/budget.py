@@ -52,7 +52,7 @@ class Budget(NamedTuple):
 
 
 def crowding_of(nodes: int) -> float:
-    """No compiled loop may call this: the sweeps change the two sizes, and cached code would keep the first it saw."""
+    """How crowded a fleet is, from 0 to 1. No compiled loop may call this: it would cache sizes that sweeps change."""
     return min(max((nodes - ROOMY) / (CROWDED - ROOMY), 0.0), 1.0)
 
 

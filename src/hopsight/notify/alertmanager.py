@@ -127,7 +127,8 @@ class AlertmanagerNotifier(Notifier):
         threading.Thread(target=self._beat_if_overdue, name=f"{self.kind}-{self.name}-beat", daemon=True).start()
 
     def _beat_if_overdue(self) -> None:
-        """As the peer turns slow, the next step's heartbeat comes too late. Only one is added: the peer may be busy."""
+        """Sends a heartbeat when a slow peer makes the next step's too late. Only one is added: the peer may be
+        busy."""
         while not self._stopped.wait(FIRST_RETRY_S):
             with suppress(Exception):  # the steps report what is wrong
                 if time.monotonic() >= self._beat_due_at and not self._tracker.picture().blindness:
@@ -230,7 +231,8 @@ class AlertmanagerNotifier(Notifier):
         return self._all_clears.put_off(ended, now)
 
     def _ends_dated_ahead(self, waiting: list[Posted], alerts: AlertState, peer_now: float) -> list[Posted]:
-        """For those that do not yet say that they are over. The peer is first made ready to take an earlier end."""
+        """Dates the ends of the waiting pages that do not yet say that they are over. The peer is first made ready to
+        take an earlier end."""
         pages = [page for page in waiting if not is_said_to_be_over(page)]
         if opened := without_ends(pages):
             with suppress(Undelivered):  # the ends are still posted when they fall due
@@ -260,7 +262,8 @@ class AlertmanagerNotifier(Notifier):
         return due, self._owed.settle(alerts)
 
     def _settle_without_peer(self) -> None:
-        """An alert that ends during its link's maintenance is not owed, though the peer returns only after that."""
+        """Settles what is owed while the peer is away. An alert that ends during its link's maintenance is not owed,
+        though the peer returns only after that."""
         if self._owed:
             self._owed.lose_sight()
         if self._owed and not self._tracker.picture().stale:
@@ -275,7 +278,7 @@ class AlertmanagerNotifier(Notifier):
         return bool(recalled)
 
     def _page_on_time(self) -> None:
-        """If it falls due while the next step would be waiting for the ledger."""
+        """Sends the page for blindness, if it falls due while the next step would be waiting for the ledger."""
         while self._pages_at - time.monotonic() < GIVE_UP_S + 2 * FIRST_RETRY_S and self._tracker.picture().blind:
             if self._stopped.wait(min(FIRST_RETRY_S, self._pages_at - time.monotonic())):
                 return
@@ -299,7 +302,7 @@ class AlertmanagerNotifier(Notifier):
         return held, peer_now
 
     def _is_ours(self, labels: dict[str, str]) -> bool:
-        """Another hopsight, with other `notify.labels`, may share the peer."""
+        """Whether an alert is this hopsight's. Another, with other `notify.labels`, may share the peer."""
         own = {name: labels[name] for name in OWN_LABELS if name in labels}
         return labels == labels_for(self._settings, labels.get("alertname", ""), **own)
 
@@ -359,11 +362,12 @@ class AlertmanagerNotifier(Notifier):
 
     @property
     def _is_lone(self) -> bool:
-        """A clustered peer gets its log back from the others, and they may have given the all-clear."""
+        """Whether the peer is the only one. A clustered peer gets its log back from the others, which may have given
+        the all-clear."""
         return len(self._settings.alertmanagers) == 1
 
     def _to_close(self, pages: Pages, are_open: set[Key], peer_now: float) -> dict[Key, Posted]:
-        """For a peer that has just restarted: the pages that it had and that have ended since. They lapse there."""
+        """The pages that a peer had before it restarted and that have ended since, dated to lapse there."""
         forgotten = self._were_open - are_open - pages.held.keys() if self._is_lone else set()
         posts: dict[Key, Posted] = {
             key: self._fault(alert, labels, peer_now) | {"endsAt": timestamp(peer_now + TO_CLOSE_S)}
@@ -406,7 +410,8 @@ class AlertmanagerNotifier(Notifier):
         return posted
 
     def _own_health(self, held: list[Posted], peer_now: float) -> list[Posted]:
-        """A node that is cut off cannot know whether another sees. The other's heartbeat at the peer tells it."""
+        """The page for hopsight's blindness, or its heartbeat. A node that is cut off cannot know whether another sees.
+        The other's heartbeat at the peer tells it."""
         blindness, now, self._pages_at = (picture := self._tracker.picture()).blindness, time.monotonic(), math.inf
         exact_now, unsteadiness = peer_now + self._rounded_off_s, self._tracker.unsteadiness
         if unsteadiness and not blindness:  # a moment of sight is neither a heartbeat nor the end of the page
@@ -439,18 +444,20 @@ class AlertmanagerNotifier(Notifier):
         return [] if any(is_slow or content(old) == content(page) for old in _lasting(paged, peer_now)) else [page]
 
     def _heartbeat(self, peer_now: float, saw_at: float) -> Posted:
-        """Its end tells when the node last saw, by the peer's clock."""
+        """The heartbeat alert, whose end tells when the node last saw, by the peer's clock."""
         summary = "hopsight is watching. If this stops, the lack of alerts means nothing."
         return self._health_alert(HEARTBEAT, "none", summary, peer_now, saw_at - peer_now + HEARTBEAT_LIFE_S)
 
     def _pause_notice(self, held: list[Posted], peer_now: float) -> list[Posted]:
-        """No page, since a person asked for it; but a pause that is forgotten must show somewhere."""
+        """The warning for a pause. A person asked for it, so it is no page; but a forgotten pause must show
+        somewhere."""
         if pause := self._tracker.picture().pause:
             return [self._health_alert(PAUSED, "warning", f"No switch is watched: {pause}", peer_now, HEARTBEAT_LIFE_S)]
         return [as_resolved(alert, peer_now) for alert in named(PAUSED, held)]
 
     def _loss(self, held: list[Posted], peer_now: float) -> list[Posted]:
-        """It lapses by itself, at each peer in its turn. An operator who restored a backup need not be woken."""
+        """The alert for lost writes, which lapses by itself at each peer in its turn. An operator who restored a backup
+        need not be woken."""
         self._lapse_moves_at = math.inf
         if not (loss := self._tracker.loss):
             self._lapse.began_at = None
@@ -464,7 +471,8 @@ class AlertmanagerNotifier(Notifier):
         return [self._health_alert(LOST, severity, loss.text, peer_now, end + self._all_clears.wait_s - peer_now)]
 
     def _health_resolved_again(self, alerts: AlertState, standing: list[Posted], peer_now: float) -> list[Posted]:
-        """A peer that has restarted may have told the pager of hopsight's own trouble, and never of its end."""
+        """Resolves hopsight's own ended alerts again. A peer that has restarted may have told the pager of hopsight's
+        own trouble, and never of its end."""
         if (picture := self._tracker.picture()).blindness or picture.pause or self._tracker.unsteadiness:
             return []
         of_loss = [(LOST, "critical"), (LOST, "warning")] if alerts.lineage.last_loss else []
@@ -484,7 +492,7 @@ class AlertmanagerNotifier(Notifier):
 
 
 def endpoint_of(peer: Alertmanager) -> tuple[str, dict[str, str]]:
-    """Its alerts' URL, and the headers for it."""
+    """The URL of a peer's alerts, and the headers for it."""
     return f"{str(peer.url).rstrip('/')}/api/v2/alerts", bearer(peer.token_file)
 
 
@@ -510,7 +518,8 @@ def _is_lost(pages: Pages, held: Posted, loss: Generation) -> bool:
 
 
 def _start_of(held: list[Posted]) -> str:
-    """Changes when the peer restarts, since for as long as it holds the heartbeat it keeps the first one's start."""
+    """A time that changes when the peer restarts, since for as long as it holds the heartbeat it keeps the first one's
+    start."""
     return min((alert["startsAt"] for alert in named(HEARTBEAT, held)), default="")
 
 
@@ -523,7 +532,8 @@ def _lasting(alerts: list[Posted], peer_now: float) -> list[Posted]:
 
 
 def _renewed(alerts: list[Posted], peer_now: float) -> list[Posted]:
-    """Those that are due, or do not yet say that they are in doubt. One that lapsed would read as an all-clear."""
+    """Renews the alerts that are due, or do not yet say that they are in doubt. One that lapsed would read as an
+    all-clear."""
     lasting, life = _lasting(alerts, peer_now), {"endsAt": timestamp(peer_now + FIRING_LIFE_S)}
     due = (alert for alert in alerts if alert not in lasting or _in_doubt(alert) != alert["annotations"])
     return [as_resolved(alert, peer_now) | life | {"annotations": _in_doubt(alert)} for alert in due]

@@ -61,7 +61,7 @@ class NoticeNotifier(Notifier):
         self._has_held = True  # the peer, for all that this node knows
 
     def _step(self) -> None:
-        """While hopsight is blind, nothing is known to have ended."""
+        """Brings the peer's warnings up to date. While hopsight is blind, nothing is known to have ended."""
         self._pause(max(LOOK_S, self._told_at + LEAST_GAP_S + GAP_FOR_EACH_S * len(self._told) - time.monotonic()))
         wanted = self._with_state(picture := self._tracker.picture())
         if not picture.blind and time.monotonic() > self._recalled_at + RECALL_S:
@@ -95,7 +95,8 @@ class NoticeNotifier(Notifier):
         self._await_ends({subject: labels for subject, labels in sent.items() if subject not in ended})
 
     def _recall(self) -> None:
-        """A peer that has restarted no longer holds what it has passed on."""
+        """Reads from the ledger which warnings were sent. A peer that has restarted no longer holds what it has passed
+        on."""
         with suppress(LedgerUnavailable):
             stored = {each: labels for labels in self._repairs.stored_labels() if (each := self._subject_of(labels))}
             self._await_ends(stored | self._sent)
@@ -105,8 +106,8 @@ class NoticeNotifier(Notifier):
         self._sent, self._gone_s = sent, {each: self._gone_s.get(each, 0) for each in sent}
 
     def _ended(self, picture: Picture, wanted: Mapping[Subject, tuple[str, list[Place]]]) -> set[Subject]:
-        """A localizer's first views lack notices that still hold, and nothing marks those views. So one that is missing
-        has ended only after ENDED_S in sight."""
+        """The warnings whose notices have ended. A localizer's first views lack notices that still hold, and nothing
+        marks those views. So one that is missing has ended only after ENDED_S in sight."""
         now = time.monotonic()
         seconds, self._looked_at = min(now - self._looked_at, STALE_AFTER_S), now
         sight = Sight(Parts(picture, self._repairs.wiring(picture.fabric), self._tracker.alerts))
@@ -121,8 +122,8 @@ class NoticeNotifier(Notifier):
         return {subject for subject, gone_s in self._gone_s.items() if gone_s > ENDED_S}
 
     def _with_state(self, picture: Picture, asks: bool = False) -> dict[Subject, tuple[str, list[Place]]]:
-        """Also a warning for each page that is held back since its switch is off. If it `asks`, the switches say
-        whether each link that is out of use was shut."""
+        """The wanted warnings, with one for each page that is held back since its switch is off. If it `asks`, the
+        switches say whether each link that is out of use was shut."""
         wanted = dict(self._wanted(picture))
         if not (gnmi := self._gnmi):
             return wanted
@@ -136,8 +137,9 @@ class NoticeNotifier(Notifier):
         return wanted
 
     def _wanted(self, picture: Picture) -> Iterator[tuple[Subject, tuple[str, list[Place]]]]:
-        """A bad cable is a ticket of its own, so such a notice gives a warning for each of its hosts. A large fleet
-        always has thousands of racks with a server that is off or busy, so those give one for each pod."""
+        """The warnings that the notices call for. A bad cable is a ticket of its own, so such a notice gives a warning
+        for each of its hosts. A large fleet always has thousands of racks with a server that is off or busy, so those
+        give one for each pod."""
         muted, fabric = {"blind", *self._settings.muted_notices}, picture.fabric
         is_large, of_pods = (
             len(fabric) - fabric.first_tor > MOST_RACKS_APART,
@@ -166,7 +168,7 @@ class NoticeNotifier(Notifier):
         return labels_for(self._settings, NOTICE, severity="warning", **subject._asdict())
 
     def _subject_of(self, labels: dict[str, str]) -> Subject | None:
-        """None if it is another hopsight's."""
+        """The subject of a warning with those labels; None if it is another hopsight's."""
         subject, added = (
             Subject._make(labels.get(name, "") for name in Subject._fields),
             labels.get(ROUTING, "").split(","),
@@ -175,7 +177,7 @@ class NoticeNotifier(Notifier):
         return subject if own == self._labels(subject) else None
 
     def _new(self, places: Mapping[Subject, list[Place]], peer_now: float) -> list[tuple[Subject, Posted]]:
-        """Without their words. Each has the labels with which it first went to any peer."""
+        """New warnings, without their words. Each has the labels with which it first went to any peer."""
         new = [(subject, self._warning(subject, places[subject], peer_now)) for subject in places]
         firsts = self._repairs.first_labels([(self._labels(subject), warning["labels"]) for subject, warning in new])
         return [(subject, warning | {"labels": first}) for (subject, warning), first in zip(new, firsts, strict=True)]

@@ -33,7 +33,8 @@ class _Seen(NamedTuple):
 
 
 class Owed:
-    """For one notifier's thread. Each step begins with `with_recalled`. Any method may raise LedgerUnavailable."""
+    """Tracks the pages that are owed, for one notifier's thread. Each step begins with `with_recalled`. Any method may
+    raise LedgerUnavailable."""
 
     def __init__(self, ledger: Ledger, reader: AlertReader, is_held_back: Callable[[Alert, AlertState], bool]) -> None:
         self._ledger, self._is_held_back = ledger, is_held_back
@@ -46,8 +47,8 @@ class Owed:
         self._in_time: set[tuple[str, int]] = set()  # the pages that were still open at some reading
 
     def with_recalled(self, pages: Pages) -> AlertState:
-        """Its alerts, and the forgotten ones read so far. Those that the peer holds are read now, or this node would
-        resolve a late page that another has only just posted."""
+        """The pages' alerts, and the forgotten ones read so far. Those that the peer holds are read now, or this node
+        would resolve a late page that another has only just posted."""
         self._begin(alerts := pages.alerts)
         self._in_memory = alerts
         self._recall.read(alerts, dict(self._unread(alerts, dict(pages.forgotten()))), self._paged.seqs)
@@ -63,7 +64,7 @@ class Owed:
         return [*some]
 
     def forget_unowed(self) -> None:
-        """Once the peer has had the ends of the alerts that were read back."""
+        """Forgets the alerts that were read back, once the peer has had their ends."""
         self._recall.forget_unowed(self._paged.seqs)
 
     def _unread(self, alerts: AlertState, last_seqs: dict[str, int]) -> Iterator[tuple[str, int]]:
@@ -105,7 +106,8 @@ class Owed:
         return [alert for alert in ended if not self._is_excused(alert, alerts)]
 
     def _begin(self, alerts: AlertState) -> None:
-        """With each generation. An alert is too old only if both this node's clock and the newest event say so."""
+        """Starts afresh with each generation. An alert is too old only if both this node's clock and the newest event
+        say so."""
         if self._generation != alerts.lineage.current.id:
             self._paged, self._seen = raise_paged(self._ledger, alerts, {}, {}), {}
             newest_at = max((last.at for last in self._ledger.latest_alerts().values()), default=0.0)
@@ -113,14 +115,15 @@ class Owed:
             self._generation, self._first_cursor = alerts.lineage.current.id, alerts.cursor
 
     def _unpaged(self, alerts: AlertState) -> Iterator[list[Alert]]:
-        """Each switch's, the oldest first."""
+        """Each switch's critical alerts that have not been paged, the oldest first."""
         for switch, last in alerts.last.items():
             if last.raised.seq > (paged := self._paged.seqs.get(switch, 0)):
                 critical = (alert for alert in alerts.alerts_of(switch)[::-1] if alert.claim.severity == "critical")
                 yield [alert for alert in critical if alert.raised.seq > paged]
 
     def _is_settled(self, alert: Alert, alerts: AlertState) -> bool:
-        """The end of a page that went out in time is put off by LEAST_SHOWN_S at most."""
+        """Whether the peer has held this alert for long enough to have paged. The end of a page that went out in time
+        is put off by LEAST_SHOWN_S at most."""
         if self._is_excused(alert, alerts):
             return True
         needed_s = LEAST_SHOWN_S if alert.state == "resolved" and _name(alert) in self._in_time else SHOWN_S
@@ -128,7 +131,7 @@ class Owed:
         return seen is not None and seen.readings >= READINGS and time.monotonic() - seen.since >= needed_s
 
     def _is_excused(self, alert: Alert, alerts: AlertState) -> bool:
-        """Whether it is not owed, whatever the peers have held."""
+        """Whether the alert is not owed, whatever the peers have held."""
         loss, claimed = alerts.lineage.last_loss, alerts.claimed.get(alert.fired.switch, 0)
         if loss and claimed <= loss.alerts:  # that it was paged may have been lost
             return True

@@ -31,7 +31,7 @@ class Message(NamedTuple):
 
     @classmethod
     def of(cls, event: AlertEvent, generation: int) -> "Message":
-        """Its `webhook-id` is a hash of all this, so an event must read the same in every release that may send it."""
+        """An event's message. Its `webhook-id` hashes all this, so an event must read the same in every release."""
         fields = event.model_dump(mode="json", exclude=UNSENT | {"parts": {"__all__": UNSENT}})
         for part in (fields, *fields["parts"]):
             if not part["arms"]:  # as in an event that was stored before alerts had any
@@ -53,15 +53,16 @@ class Message(NamedTuple):
         return json.dumps({"type": self.type, "timestamp": timestamp, "data": self.data}).encode()
 
     def as_history(self) -> "Message":
-        """With no `state` of its own, so that no receiver takes it for its switch's present state. It is for the
-        events that ebbdb235 let others overtake."""
+        """The message with no `state` of its own, so that no receiver takes it for its switch's present state. It is
+        for the events that ebbdb235 let others overtake."""
         which = {name: self.data[name] for name in ("switch", "seq", "generation")}
         data = {"summary": f"Sent late, and over since: {self.data['summary']}", **which, "event": self.data}
         return Message(self.type.replace("alert.", "history."), self.at, data)
 
 
 def untold(progress: Progress, lineage: Lineage) -> list[Generation]:
-    """Those that began before the webhook's next event. A new webhook is first told of the one in which it began."""
+    """The generations that began before the webhook's next event. A new webhook is first told of the one in which it
+    began."""
     if progress.is_new:
         return [Generation(id=progress.told)]
     return [generation for generation in lineage.after(progress.told) if generation.alerts <= progress.position]
@@ -70,7 +71,8 @@ def untold(progress: Progress, lineage: Lineage) -> list[Generation]:
 def next_message(
     progress: Progress, begun: list[Generation], alerts: AlertState, lost: Mapping[str, LostAlert]
 ) -> tuple[Message, Progress]:
-    """With the progress once it is sent. `alerts` are as of the webhook's position, or of where a new one began."""
+    """The next message about a generation, and the progress once it is sent. `alerts` are as of the webhook's position,
+    or of where a new one began."""
     newest = begun[-1]
     for switch, (generation, alert) in sorted(lost.items()):
         if progress.told <= generation < newest.id and switch not in alerts.open and switch not in progress.closed:

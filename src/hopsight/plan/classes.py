@@ -14,7 +14,7 @@ def class_names(probing: Probing, fabric: Fabric) -> list[str]:
 
 
 def parts_of(name: str) -> tuple[str, str]:
-    """Of a class, or of an alert's `traffic_class`: the configuration's name, and the family. One may be empty."""
+    """Splits a class, or an alert's `traffic_class`, into the configuration's name and the family. One may be empty."""
     traffic, _, family = name.rpartition("/")
     return (traffic, family) if family in ("IPv4", "IPv6") else (name, "")
 
@@ -33,7 +33,7 @@ def is_within(name: str | None, wider: str | None) -> bool:
 
 
 def unprobed_families(fabric: Fabric) -> list[int]:
-    """Those in which some switch or host has an address, and no probe is sent."""
+    """The families in which some switch or host has an address, and no probe is sent."""
     unprobed = (family for family in FAMILIES if family not in families_of(fabric))
     return [
         it
@@ -43,7 +43,7 @@ def unprobed_families(fabric: Fabric) -> list[int]:
 
 
 def racks_without(fabric: Fabric, probing: Probing) -> np.ndarray:
-    """By class and rack: whether none of its NICs has an address in that class's family."""
+    """For each class and rack, whether none of its NICs has an address in that class's family."""
     racks, found = len(fabric) - fabric.first_tor, dict[int, np.ndarray]()
     for family in families_of(fabric):
         having = fabric.nic_switch[has_family(fabric, fabric.nic_address, family)]
@@ -58,8 +58,8 @@ def idle_ways(fabric: Fabric, probing: Probing) -> tuple[np.ndarray, ...]:
 
 
 def without_traffic(fabric: Fabric, family: int) -> np.ndarray:
-    """By switch and way: whether no packet of that family has reason to go so. A switch carries a family if it, or a
-    switch or host below it, has an address in it."""
+    """For each switch and way, whether no packet of that family has reason to go so. A switch carries a family if it,
+    or a switch or host below it, has an address in it."""
     if has_family(fabric, np.append(fabric.address, fabric.target_address), family).all():
         return np.zeros((len(fabric), WAYS), bool)
     has_own, has_below = has_family(fabric, fabric.address, family), np.zeros(len(fabric), bool)
@@ -76,6 +76,6 @@ def without_traffic(fabric: Fabric, family: int) -> np.ndarray:
 
 
 def on_side_links(fabric: Fabric, probing: Probing, ends: np.ndarray) -> np.ndarray:
-    """By link and class: whether both of its `ends` have an address in that class's family."""
+    """For each link and class, whether both of its `ends` have an address in that class's family."""
     addresses, families = fabric.address[ends], [traffic.family for traffic in probing.classes.values()]
     return np.array([has_family(fabric, addresses[0], it) & has_family(fabric, addresses[1], it) for it in families]).T

@@ -13,8 +13,8 @@ def share_of(items: range, position: int, probers: int) -> range:
 
 
 class RackShares:
-    """Only the probers of its own pod reach a rack that is nearer than the rest. `topology/order.py` puts such racks
-    amid the even share of the first of them."""
+    """Divides the racks among the probers. Only the probers of its own pod reach a rack that is nearer than the rest,
+    so `topology/order.py` puts such racks amid the even share of the first of them."""
 
     def __init__(self, site: Site) -> None:
         fabric = site.fabric

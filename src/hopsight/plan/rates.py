@@ -48,7 +48,7 @@ LEAST_BUSY_SHARE = 0.92  # derived: with fewer, a slow second leaves a busy prob
 
 @dataclass(frozen=True)
 class Rates:
-    """All in probes a second. Those of the baseline are for each class of traffic."""
+    """The planned rates, in probes a second. Those of the baseline are for each class of traffic."""
 
     needed: float  # through a switch, in each direction, to keep the promise
     census: float  # marked, for each NIC, in all classes together
@@ -69,29 +69,30 @@ class Rates:
 
     @property
     def large_loopbacks(self) -> float:
-        """All of the baseline's, in the whole fleet."""
+        """The baseline's large loopbacks a second, in the whole fleet."""
         routed_home = self.routed_home * (sum(self.bundled) + self.bare_rails)
         return sum(large for _, large in self.zigzags) + sum(self.short_zigzags) + routed_home
 
 
 def needed_rate(promise: Promise) -> float:
-    """The rate at which a fault drops no probe in the time available only with the promise's chance of a miss."""
+    """The probe rate at which a fault drops no probe in the time available only with the promise's chance of a miss."""
     return math.log(1 / promise.miss_chance) / (promise.loss * (promise.seconds - FOLLOW_UP_S) * FOLLOW_UP_SUCCESS)
 
 
 def large_per_second(probing: Probing) -> float:
-    """The most that one prober's baseline may send."""
+    """The most large probes a second that one prober's baseline may send."""
     return probing.max_gbit * 1e9 / 8 / MTU
 
 
 def steady_share(probing: Probing) -> float:
-    """Of `Rates.follow_up`, what may be spent second after second."""
+    """The share of `Rates.follow_up` that may be spent second after second."""
     return 1 / (1 + SAVED_UNDER_BUDGET_S) if probing.budget else 1.0
 
 
 def _zigzags(sizes: list[int], own: float, above: float) -> np.ndarray:
-    """For each level, enough to go into and out of the top of each of its switches at the first rate, and to cross each
-    switch above it east-west at the second. The zigzags of lower levels pass through on their way, and count."""
+    """The zigzags a second for each level: enough to go into and out of the top of each of its switches at the rate
+    `own`, and to cross each switch above it east-west at the rate `above`. The zigzags of lower levels pass through on
+    their way, and count."""
     rates = np.zeros(len(sizes))
     for level in range(len(sizes) - 1, 0, -1):
         visits = most_visits(level)
@@ -117,14 +118,15 @@ def _short_zigzags(sizes: list[int], rate: float, long: np.ndarray) -> np.ndarra
 
 
 def _shrinkage(level: int) -> float:
-    """Bit errors go with a packet's length. So many large zigzags meet as many, as they leave the switches of that
-    level, as one packet of 1,500 bytes at each."""
+    """How many large zigzags meet as many bit errors, as they leave a switch of that level, as one packet of 1,500
+    bytes. Bit errors go with a packet's length."""
     return MTU / (MTU - IP_BYTES * (level + most_visits(level)))
 
 
 def plan_rates(promise: Promise, probing: Probing, fabric: Fabric, domain: Domain | None = None) -> Rates:
-    """Under a cap the census comes first, then follow-up, without which little is alerted; headroom comes last.
-    Under `max_gbit`, small probes stand in for the large ones that do not fit. Without a `domain`, it is for all."""
+    """Derives the rates from the promise. Under a cap the census comes first, then follow-up, without which little is
+    alerted; headroom comes last. Under `max_gbit`, small probes stand in for the large ones that do not fit. Without a
+    `domain`, it is for all."""
     domain = domain or Domain(fabric.prober_names, np.ones(len(fabric), bool), range(len(fabric) - fabric.first_tor))
     needed, is_own, racks = needed_rate(promise), domain.has_switch, len(domain.racks)
     classes, probers = len(probing.in_families(families_of(fabric)).classes), len(domain.probers)
@@ -217,7 +219,7 @@ def lean_pace(rates: Rates) -> float:
 
 
 def kept_at(rates: Rates, small: float, large: float, pace: float) -> tuple[float, float]:
-    """Of so many small and large probes, those sent at that pace. Both sizes cost a busy prober about the same, and
+    """How many of these small and large probes are sent at that pace. Both sizes cost a busy prober about the same, and
     the large find more, so it sheds all the small ones first."""
     if not rates.is_busy:
         return shed(small, large, rates.needed, pace)
@@ -226,7 +228,7 @@ def kept_at(rates: Rates, small: float, large: float, pace: float) -> tuple[floa
 
 
 def short_zigzags_kept(large_share: float) -> float:
-    """In a large fleet that keeps that share of its large probes: how much of the same share of its short zigzags.
+    """The share of its short zigzags that a large fleet keeps, on top of the share that it keeps of all large probes.
     Each costs as much as three probes to a rack, and no test for `healthy` lacks them. So most go before ToRs turn
     `partial` (journal/even-sending.md)."""
     return float(np.interp(large_share, (KEPT_SHARE, 1), (LEAST_LARGE_SHARE, 1)))

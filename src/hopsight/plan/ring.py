@@ -24,7 +24,7 @@ class Ring:
         self._holder: dict[tuple[int, int], int] = {}
 
     def sibling(self) -> "Ring":
-        """It has its rounds among the same rows, but a token finds only those that it claimed itself."""
+        """A ring with its rounds among the same rows, in which a token finds only those that it claimed itself."""
         other = copy.copy(self)
         other.slots, other._slot_of, other._holder = np.zeros_like(self.slots), {}, {}
         return other

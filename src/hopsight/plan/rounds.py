@@ -95,7 +95,7 @@ def code_of(dscp: int, family: int) -> int:
 
 
 def join(tables: list[np.ndarray]) -> np.ndarray:
-    """As bytes, which NumPy joins many times faster than records."""
+    """Joins tables as bytes, which NumPy does many times faster than with records."""
     return np.frombuffer(bytearray().join([table.tobytes() for table in tables]), tables[0].dtype)
 
 
@@ -157,7 +157,7 @@ _routings: dict[int, Routing] = {}
 
 
 def routing_of(fabric: Fabric) -> Routing:
-    """For readers of the ledger, which have no Site."""
+    """A fabric's routing, for readers of the ledger, which have no Site."""
     if fabric.fingerprint not in _routings:
         _routings.clear()
         _routings[fabric.fingerprint] = Routing(build_graph(fabric)[0], lacking_in(fabric))
@@ -230,7 +230,7 @@ class Plan:
         return out
 
     def encode(self) -> bytes:
-        """SEGMENT can gain columns only at its end, since stored rows are read by their length."""
+        """The plan as bytes. SEGMENT can gain columns only at its end, since stored rows are read by their length."""
         fields = {"version": VERSION, "prober": self.prober, "steps": self.steps, "round": self.round}
         tables = {"segments": self.segments.tobytes(), "row_bytes": _ROW_BYTES}
         rest = {"topology": self.topology, "avoided": self.avoided, "rounds": [plan.encode() for plan in self.rounds]}
@@ -268,8 +268,8 @@ _most_visits = step(most_visits)
 
 @hot
 def _fits(graph, switches, others, segments):
-    """The `others` are the NICs above the racks, and the ToRs themselves. Only unmarked probes may go to those, and
-    no order, which names no topology."""
+    """Whether the segments fit the topology. The `others` are the NICs above the racks, and the ToRs themselves. Only
+    unmarked probes may go to those, and no order, which names no topology."""
     may_be_marked = True
     for row in segments:
         kind, first, last = row["kind"], signed(row["first"]), signed(row["first"]) + signed(row["span"]) - 1
@@ -328,8 +328,8 @@ def rack_turn(key, span):
 
 @step
 def nic_of(rack_start, rack, visit):
-    """Each turn through a rack starts at random, so that a probe's ID says nothing of its NIC. With a steady step,
-    every 31st probe to a rack of 11 went to the same one."""
+    """The NIC of that visit to a rack. Each turn through a rack starts at random, so that a probe's ID says nothing of
+    its NIC. With a steady step, every 31st probe to a rack of 11 went to the same one."""
     lowest = signed(rack_start[np.uint64(rack)])
     nics = signed(rack_start[np.uint64(rack + 1)]) - lowest
     turn, place = _divide(visit, nics)
@@ -343,7 +343,7 @@ def openness(row):
 
 @step
 def family_start(table, entries, row):
-    """In one of the arrays of `Routing.left`, where a family has so many entries: the first for a segment's class."""
+    """Where a segment's family starts in one of the arrays of `Routing.left`, in which each has so many `entries`."""
     return entries * (len(table) > entries) * (signed(row["traffic"]) & 1)
 
 
@@ -370,7 +370,8 @@ def is_pinned(row):
 
 @step
 def port_of(row, key, place):
-    """`place` is the probe's in its run. Pinned loopbacks keep their route on any flow, so each has its own."""
+    """A probe's source port. `place` is the probe's in its run. Pinned loopbacks keep their route on any flow, so each
+    has its own."""
     return signed(row["port"]) if row["port"] else drawn_port(key + (place << 24) * is_pinned(row))
 
 
@@ -398,7 +399,7 @@ def payload_of(row, layers):
 
 @step
 def _phase(row, steps):
-    """So that short segments do not all start in the same step."""
+    """A segment's first step, spread so that short segments do not all start in the same one."""
     return (row["key"] * 40503 + row["first"] * 9973 & 0x7FFFFFFF) % steps
 
 

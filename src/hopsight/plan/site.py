@@ -43,7 +43,7 @@ class Site:
         return cls(fabric, graph, listed, routing, promise, alerting, probing, rates, Tokens(secret), scope)
 
     def seen_by(self, prober: int) -> "Site":
-        """With the rates of that prober's own domain. Localizers rely on the length of the census's runs."""
+        """The site with the rates of that prober's own domain. Localizers rely on the length of the census's runs."""
         if (domain := domain_of(self.fabric, prober)).has_switch.all():
             return self
         rates = plan_rates(self.promise, self.probing, self.fabric, domain)
@@ -76,7 +76,8 @@ class Site:
 
     @cached_property
     def stamp(self) -> int:
-        """It changes with what a probe's bytes depend on besides its plan: the secret and the probed port."""
+        """A number that changes with what a probe's bytes depend on besides its plan: the secret and the probed
+        port."""
         return self.tokens.seed(1 << 64 | self.probing.port) & 0xFFFF_FFFF | 1
 
     @cached_property
@@ -85,13 +86,13 @@ class Site:
 
     @cached_property
     def batching(self) -> int:
-        """A large fleet's follow-up rounds, shuffles and passes take so many times as long. Much of their cost is the
-        same whatever their size (journal/one-machine.md)."""
+        """The factor by which a large fleet's follow-up rounds, shuffles and passes are longer. Much of their cost is
+        the same whatever their size (journal/one-machine.md)."""
         return 2 if self.rates.is_busy and len(self.cells) > 1 else 1
 
     @cached_property
     def rack_of(self) -> np.ndarray:
-        """For each NIC."""
+        """The rack of each NIC."""
         return (self.fabric.nic_switch - self.fabric.first_tor).astype(np.int32)
 
     @cached_property
@@ -129,7 +130,7 @@ class Site:
         return racks
 
     def name_of(self, node: int) -> str:
-        """Of a switch, a prober or, as in `Graph.peer`, a NIC's host."""
+        """The name of a switch, of a prober or, as in `Graph.peer`, of a NIC's host."""
         fabric = self.fabric
         if node < len(fabric):
             return fabric.names[node]

@@ -57,7 +57,7 @@ def _divide_small(number, by, inverse):
 
 @inner
 def _nic_between(start, end, visit):
-    """As `rounds.nic_of`."""
+    """The NIC between `start` and `end` that gets this visit, as `rounds.nic_of` draws it."""
     size = signed(end) - signed(start)
     turn, place = _divide_small(visit, size, 1 / size)
     drawn = place + (mix(turn) >> 8)
@@ -67,7 +67,8 @@ def _nic_between(start, end, visit):
 
 @inner
 def _aim_at_racks(rack_start, span, key, nics):
-    """The probes go to one rack, or to one after another, and then need `rack_turn` only twice a lap."""
+    """Chooses each run's NIC. The probes go to one rack, or to one after another, and then need `rack_turn` only twice
+    a lap."""
     if span == 1:
         start, end = rack_start[0], rack_start[1]
         for run in range(len(nics)):

@@ -33,7 +33,8 @@ FEW_RACKS = 20  # chosen: racks with no loss that are added to a mean, so that o
 
 
 def flows_in(change: Renumbering, flows: np.ndarray) -> np.ndarray:
-    """In another version of the topology. If its links differ, a loopback's key no longer gives the same route."""
+    """The flows as another version of the topology numbers them. If its links differ, a loopback's key no longer gives
+    the same route."""
     return segments_in(change, pick(flows, (flows["kind"] != SWITCHES) | change.keeps_links))
 
 
@@ -51,7 +52,7 @@ class Boosts:
         self.flows = flows_in(change, old.flows)
 
     def give_way(self, ordered: np.ndarray) -> None:
-        """A rack for which many probes a second are ordered gets no boost, which would take their room."""
+        """Stops the boosts of racks for which many probes a second are ordered, since they would take their room."""
         self._is_tried = ordered > TRIED_RATE
 
     def add_routes(self, flows: np.ndarray) -> None:
@@ -60,7 +61,8 @@ class Boosts:
             self._add([flows])
 
     def add_racks(self, lost: np.ndarray, now: float) -> None:
-        """For lost probes to NICs. Over time a rack's boosts add up to no more than the promise's own rate.
+        """Boosts the racks of lost probes to NICs. Over time a rack's boosts add up to no more than the promise's own
+        rate.
 
         Most losses are background, and whole boosts for those would be a fifth of all probes. So a busy prober makes a
         rack's first boost smaller, and only another loss soon after earns a whole one.
@@ -99,18 +101,19 @@ class Boosts:
         return np.asarray(self._lately[racks] * np.exp((self._lost_at[racks] - now) / LATELY_S))
 
     def _usual(self, lately: np.ndarray, now: float) -> float:
-        """The mean of the racks that it still probes, as far as their losses show."""
+        """The mean losses of the racks that this prober still probes, as far as their losses show."""
         is_own = self._lost_at > now - 4 * LATELY_S
         return float(lately[is_own].sum() / (is_own.sum() + FEW_RACKS))
 
     def _add(self, more: list[np.ndarray]) -> None:
-        """Those of one size are together, so that they share a train."""
+        """Adds boosts, and keeps those of one size together so that they share a train."""
         flows = join([self.flows, *more])
         flows["purpose"] = BOOST
         self.flows = pick(flows, np.lexsort((flows["kind"] == SWITCHES, flows["large"], flows["marked"] == 0)))
 
     def spend(self, sent: np.ndarray, seconds: float) -> None:
-        """What a cap holds back is not kept for long, since it would come too late to help."""
+        """Takes the probes that were sent off the boosts. What a cap holds back is not kept for long, since it would
+        come too late to help."""
         flows, is_rack = self.flows, self.flows["kind"] == RACKS
         least = np.where(flows["kind"] == NICS, NIC_BOOST, 1) * self._size * seconds
         flows["runs"] -= np.maximum(sent, least.astype(np.int64))
@@ -138,7 +141,8 @@ def crossings_of(
 
 @kernel
 def _crossings(graph, is_open, is_usable, first_tor, rack_of, segments, classes, looped_share, route_share):
-    """A ToR's top-up takes a new route each time. Of a route's boost, only `route_share` is counted."""
+    """Counts the boosts' crossings. A ToR's top-up takes a new route each time. Of a route's boost, only `route_share`
+    is counted."""
     found, filled, route = np.zeros(MAX_HOPS // 2 * len(segments), COUNT), 0, np.zeros(MAX_HOPS, np.int32)
     for row in segments:
         if row["purpose"] == BOOST and row["kind"] != SWITCHES:

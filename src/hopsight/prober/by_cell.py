@@ -23,7 +23,7 @@ class ReportsByCell:
         self._cell_of_rack = site.cells.of_switch[site.fabric.first_tor :]
 
     def boosted(self, boosted: Boosted) -> dict[int, Boosted]:
-        """Boosts are counted only at ToRs."""
+        """Divides the counts of boosts among the cells. Boosts are counted only at ToRs."""
         if len(self._cells) == 1:
             return {0: boosted}
         counts, keys = boosted.crossings, WAYS * SORTS * self._site.classes
@@ -35,8 +35,8 @@ class ReportsByCell:
         return found
 
     def baseline(self, baseline: Baseline) -> dict[int, Baseline]:
-        """A cell of pods needs the loopbacks through the switches above only roughly, to choose its suspects. So it
-        gets those from the probers of its racks alone."""
+        """Divides a baseline report among the cells. A cell of pods needs the loopbacks through the switches above only
+        roughly, to choose its suspects. So it gets those from the probers of its racks alone."""
         if len(self._cells) == 1:
             return {0: baseline}
         cells, keys, found = self._cells, 2 * WAYS * self._site.classes, {}
@@ -88,7 +88,7 @@ class ReportsByCell:
 
 @kernel
 def _fold_counts(node_of, nodes, keys, counts):
-    """Each node has so many `keys` in a row."""
+    """The counts in a cell's numbers. Each node has so many `keys` in a row."""
     row_of, found, filled = np.zeros(nodes * keys, np.int32), np.zeros(len(counts), COUNT), 0
     for count in counts:
         node, rest = divmod(signed(count["key"]), keys)

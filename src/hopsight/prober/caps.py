@@ -69,7 +69,7 @@ class NicCaps:
         self._freed: np.ndarray | None = None  # for a NIC of each rack, the probes a second that the next round is lent
 
     def take_over(self, old: "NicCaps", change: Renumbering) -> None:
-        """From the one for the last version of the topology."""
+        """Continues the accounts that were kept for the previous topology."""
         carry(change.nics, old._accounts, self._accounts)
         carry(change.nics, old._withheld, self._withheld)
         carry(change.racks, old._owned_since, self._owned_since)
@@ -78,7 +78,8 @@ class NicCaps:
         self._sent.extend((at, _renumbered(charges, change)) for at, charges in old._sent)
 
     def restrict(self, restriction: Restriction, load: NicLoad) -> None:
-        """A NIC whose limit is below its rack's is charged the difference, for as long as that limit lasts."""
+        """Takes on the operator's limits. A NIC whose limit is below its rack's is charged the difference, for as long
+        as that limit lasts."""
         nics = np.flatnonzero(restriction.is_apart)
         racks, limit = self._site.rack_of[nics], restriction.nic_limit[nics]
         own_room = limit * (1 - BASELINE_SHARE * (1 + EDGES_S + LONGEST_DEBT_S))
@@ -88,14 +89,15 @@ class NicCaps:
         self.load, self._withheld = load, withheld
 
     def own(self, racks: range, now: float) -> None:
-        """A rack that is handed over gets no more follow-up from its old prober, and at first little from its new one,
-        since the baselines of the two overlap."""
+        """Notes which racks this prober now has. A rack that is handed over gets no more follow-up from its old prober,
+        and at first little from its new one, since the baselines of the two overlap."""
         since, mine = np.full_like(self._owned_since, math.inf), slice(racks.start, racks.stop)
         since[mine] = np.minimum(self._owned_since[mine], now)
         self._owned_since = since
 
     def share(self, racks: range, now: float) -> None:
-        """Another prober is taking these over. Any that are still ours get as little follow-up as if they were new."""
+        """Notes that another prober is taking these racks over. Any that are still ours get as little follow-up as if
+        they were new."""
         self._shared_at[racks.start : racks.stop] = now
 
     def is_new(self, now: float) -> np.ndarray:
@@ -103,14 +105,16 @@ class NicCaps:
         return (self._owned_since <= now) & (now < self._owned_since + HANDOVER_S)
 
     def note_lull(self, first_slice: int, nic_rates: np.ndarray) -> None:
-        """For a round of the baseline that has been committed. The rates are infinite where it does not give way."""
+        """Notes the rates to NICs in a committed round of the baseline. The rates are infinite where it does not give
+        way."""
         self._lulls = {first: it for first, it in self._lulls.items() if first >= first_slice - 3 * BASELINE_SLICES}
         if np.isfinite(nic_rates).any():
             self._lulls[first_slice] = nic_rates
 
     def use_lulls(self, first_slice: int, slices: int) -> None:
-        """Before `open_round`, for follow-up in those slices. A second may take in all of a round's runs and little of
-        its time. So lulls must also cover a round on each side of it, and a little of what they free is kept back."""
+        """Gives follow-up in those slices what the baseline's lulls free; call it before `open_round`. A second may
+        take in all of a round's runs and little of its time. So lulls must also cover a round on each side of it, and a
+        little of what they free is kept back."""
         start, stop = first_slice - slices, first_slice + 2 * slices
         shares = {first: min(stop, first + BASELINE_SLICES) - max(start, first) for first in self._lulls}
         lulls = {first: self._lulls[first] for first, covered in shares.items() if covered > 0}
@@ -119,8 +123,9 @@ class NicCaps:
             self._freed /= 1 + slices * SLICE_S
 
     def open_round(self, now: float, late_s: float) -> np.ndarray:
-        """Only once the last round has left. `late_s` is the most that the sender has been behind in the last second,
-        which its baseline makes up for. Returns the follow-up a second that a NIC of each rack has room for."""
+        """Begins a round of follow-up; call it only once the last one has left. `late_s` is the most that the sender
+        has been behind in the last second, which its baseline makes up for. Returns the follow-up a second that a NIC
+        of each rack has room for."""
         self._sent.append((now + SLICE_S, self._sending))
         self._sending = self._sending[:0]
         while self._sent[0][0] < now - 1:
@@ -154,13 +159,13 @@ class NicCaps:
         return probes
 
     def end_loan(self, now: float) -> None:
-        """Once those probes have left."""
+        """Starts the second after which lent probes are refunded. Call it once they have left."""
         if self._lent:
             self._sent.append((now + SLICE_S, np.array(self._lent, CHARGE)))
             self._lent = []
 
     def shorten_runs(self, segments: np.ndarray) -> None:
-        """A run that no NIC could take at once is sent as more and shorter ones."""
+        """Splits each run that no NIC could take at once into more and shorter ones."""
         routed = np.flatnonzero(segments["kind"] != SWITCHES)
         racks, run = self._site.racks_of(segments)[routed], segments["run"][routed]
         limit = self.load.limit[racks]
@@ -185,7 +190,7 @@ class NicCaps:
         return pieces[:filled].view(np.uint8).copy().view(SEGMENT), kept
 
     def _less(self, charges: np.ndarray, free: np.ndarray) -> np.ndarray:
-        """One charge for each NIC, without its rack's `free` probes, which are refunded at once."""
+        """Merges the charges into one for each NIC, without its rack's `free` probes, which are refunded at once."""
         nics, places = np.unique(charges["nic"], return_inverse=True)
         left, probes = np.zeros(len(nics), CHARGE), np.bincount(places, charges["probes"]).astype(np.int32)
         left["nic"], left["probes"] = nics, (probes - free[self._site.rack_of[nics]]).clip(0)
@@ -244,7 +249,8 @@ def _charge(account, room, probes, now, may_hurry):
 
 @hot
 def _admit(segments, rack_start, rack_of, rooms, accounts, now, pieces, charges, kept):
-    """A rack's run that its NIC has no room for passes to the next NIC, until all have been tried."""
+    """Cuts the segments down to the runs that the NICs have room for. A rack's run that its NIC has no room for passes
+    to the next NIC, until all have been tried."""
     filled = charged = 0
     for number, row in enumerate(segments):
         if row["kind"] == SWITCHES:

@@ -71,7 +71,7 @@ class Delays:
         self._last: DelayReport | None = None
 
     def take_over(self, old: "Delays", change: Renumbering, racks: range) -> None:
-        """From the one for the last version of the topology. `racks` are this prober's now."""
+        """Continues the samples that were kept for the previous topology. `racks` are this prober's now."""
         carry(np.append(change.racks, len(self._kept)), old._counts, self._counts)
         carry(change.racks, old._kept, self._kept)
         ports = renumbered(change.ports, old._witnesses["ports"])
@@ -88,7 +88,8 @@ class Delays:
             self._last = old._last
 
     def follow(self, rounds: Iterable[Round], next_slice: int, due_at: float, pace: float, now: float) -> None:
-        """Call it after each attempt to send a slice, with the time at which that began."""
+        """Times a sample of the replies. Call it after each attempt to send a slice, with the time at which that
+        began."""
         if next_slice != self._next_slice:
             self._next_slice, self._slices[(next_slice - 1) % SLICES_KEPT] = next_slice, (due_at - SLICE_S, now)
         if now < self._timed_at + self._timing_s:
@@ -114,8 +115,8 @@ class Delays:
         )  # fmt: skip
 
     def report(self, racks: range, since: float) -> DelayReport:
-        """Of the time since the last one. A rack with few replies also keeps a share of its earlier ones,
-        unless most of the new ones are slower than nearly all of those."""
+        """The round trips since the last report. A rack with few replies also keeps a share of its earlier ones, unless
+        most of the new ones are slower than nearly all of those."""
         counts, kept = self._counts[racks.start : racks.stop], self._kept[racks.start : racks.stop]
         new = (counts - kept).clip(0)
         has_slowed = _quantile_s(np.cumsum(new, axis=-1), 0.5) > _quantile_s(np.cumsum(kept, axis=-1), 0.99)
@@ -192,8 +193,9 @@ def _time(
     graph, is_open, is_usable, segments, ends, rows, indexes, arrivals, slices, ended_at, first_reply, rack_of,
     counts, ports, witnesses, totals, route, prober, quick_s,
 ):  # fmt: skip
-    """A round trip counts from when its probe was due, so only the slices that left on time give one. A loopback is
-    late by the first reply to its own step, which the prober's own lateness delays alike."""
+    """Counts the round trips of a sample of replies. A round trip counts from when its probe was due, so only the
+    slices that left on time give one. A loopback is late by the first reply to its own step, which the prober's own
+    lateness delays alike."""
     for i in range(len(indexes)):
         index, at = indexes[i], arrivals[i]
         if index >= len(rows) or not PROMPT <= rows[index]["state"] < CHANGED:

@@ -20,12 +20,14 @@ class Escorts:
         self._lone_at, self._until = np.full((2, len(site.rack_of)), -np.inf)
 
     def note_lost(self, flows: np.ndarray, now: float) -> None:
-        """An escort goes on for as long as it shows large probes to be lost."""
+        """Extends the escorts of the NICs that lost large probes. An escort goes on for as long as it shows large
+        probes to be lost."""
         nics = flows["first"][(flows["kind"] == NICS) & (flows["large"] > 0)]
         self._until[nics[self._until[nics] > now]] = now + ESCORT_S
 
     def streams(self, racks: range, sent: np.ndarray, gap_s: float, pace: float, now: float) -> np.ndarray:
-        """As SEGMENT. Each rack was `sent` so many probes a second. A loss is found in a gap of up to `gap_s`."""
+        """The escorts to send now, as SEGMENT rows. Each rack was `sent` so many probes a second. A loss is found in a
+        gap of up to `gap_s`."""
         flights, own = self._flights, slice(*self._site.fabric.rack_start[[racks.start, racks.stop]])
         prompt_at, looked_until = flights.prompt_at[own], flights.prompt_at[own].max(initial=flights.prompt_at[-1])
         nics = own.start + np.flatnonzero((self._lone_at[own] < prompt_at) & (prompt_at < looked_until - gap_s))

@@ -60,7 +60,7 @@ def _ip_words(length, protocol, dscp, source, destination):
 
 @inner
 def _tcp_words(first_id, tokens, payload, source, destination, ports):
-    """With the probes' IDs, which count on from the first."""
+    """The words of each probe's TCP header and of its ID. The IDs count on from the first."""
     sequence, flags = tokens - (1 + payload), (0x5000 | SYN) << 16 | WINDOW
     high, low, swap = first_id >> 32, lane_numbers() + first_id, in_network_order
     total = load(SUMS_BY_LENGTH[np.uint64(payload >> 2)], first_id % PATTERN_COUNT * WORD_BYTES)
@@ -71,7 +71,7 @@ def _tcp_words(first_id, tokens, payload, source, destination, ports):
 
 @inner
 def _drawn_ports(keys):
-    """As `rounds.drawn_port`."""
+    """The source port that `rounds.drawn_port` gives for each key."""
     bits = keys * 0x9E3779B1
     return LOWEST_PORT + (((bits ^ bits >> 15) * 0x85EBCA6B >> 16) * 3 >> 2)
 
@@ -84,7 +84,7 @@ def _fetch_ahead(data, at):
 
 @inner
 def _look_up_addresses(nics, routes, layers, addresses, switches):
-    """Into the `routes`: those of their switches; or with no layers, one for each NIC, from the start."""
+    """Replaces the switches in `routes` by their addresses. With no layers, it writes each NIC's there instead."""
     for route in routes[: len(routes) * (layers > 0)]:
         store_rows(route, 0, LANES, (gather(switches, load(route, 0) & is_below(lane_numbers(), layers)),))
     for first in range(0, len(routes) * (layers == 0), LANES):
@@ -97,8 +97,8 @@ def write_probes(
     row, key, probe_id, tokens, nics, routes, layers, source, closed_port, addresses, switches, flights, step, data, at,
     stride,
 ):  # fmt: skip
-    """One for each of the `flights`, with that row. `nics` and `routes` are for each run, and the routes are used up.
-    The `tokens` and `nics` are read sixteen at a time, so there must be some to spare."""
+    """Writes a probe for each of the `flights`, with that row. `nics` and `routes` are for each run, and the routes are
+    used up. The `tokens` and `nics` are read sixteen at a time, so there must be some to spare."""
     run, payload, dscp = signed(row["run"]), payload_of(row, layers), signed(row["dscp"])
     fixed_port, key_stride = signed(row["port"]), signed(row["stride"])  # every write may alias the row
     length, outer, wrapped = IP_BYTES + TCP_BYTES + payload, IP_BYTES * layers, 0
@@ -132,7 +132,7 @@ def write_probes(
 
 @inner
 def _write_layers(waypoints, layers, run, length, dscp, source, data, at, stride):
-    """For the probes of a run. Each lane is a layer."""
+    """Writes the IP-in-IP headers of a run's probes. Each lane is a layer."""
     words = _ip_words((layers - lane_numbers()) * IP_BYTES + length, IP_IN_IP, dscp, source, load(waypoints, 0))
     for _ in range(run):
         line = at

@@ -17,16 +17,16 @@ class MuteSpells:
         self._muted, self._muted_before = np.zeros((2, racks), np.int32)  # the most of those, by report
 
     def look(self, counts: np.ndarray, is_looping: bool) -> None:
-        """`counts` has each rack's probes and prompt replies since the last report. If nothing at all has come back,
-        the trouble is the prober's."""
+        """Counts how many probes in a row each rack has left unanswered. `counts` has each rack's probes and prompt
+        replies since the last report. If nothing at all has come back, the trouble is the prober's."""
         sent, answered = (counts - self._counted).T
         self._counted[:] = counts
         self._in_a_row = (self._in_a_row + sent) * (answered == 0) * bool(is_looping or answered.any())
         np.maximum(self._muted, self._in_a_row, out=self._muted)
 
     def take(self, late: np.ndarray) -> np.ndarray:
-        """At each report, for each rack: whether it had a spell before the last one, for which its `late` replies have
-        not made up. Those that were only held up, as in a queue, have come by now."""
+        """For each rack, whether it had a spell before the last report, for which its `late` replies have not made up.
+        Those that were only held up, as in a queue, have come by now."""
         was_mute = self._muted_before - 2 * late >= LEAST_PROBES
         self._muted_before[:] = self._muted - 2 * late
         self._muted[:] = self._counted[:] = 0

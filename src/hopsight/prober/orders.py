@@ -33,13 +33,14 @@ class OrderBook:
         self._first = len(site.cells)
 
     def take_over(self, old: "OrderBook", translate: Callable[[Orders], Orders]) -> None:
-        """From the one for the last version of the topology."""
+        """Continues the accounts that were kept for the previous topology."""
         self._standing = {cell: replace(it, orders=translate(it.orders)) for cell, it in old._standing.items()}
         self._boosts = [translate(Orders(NO_SEGMENTS, boosts=boosts)).boosts for boosts in old._boosts]
         self.probers, self._first = old.probers, old._first
 
     def take(self, cell: int, orders: Orders, now: float, running_s: float) -> bool:
-        """Whether they may change what this prober does. Orders that do not fit the fabric are ignored."""
+        """Takes a cell's orders, and returns whether they may change what this prober does. Orders that do not fit the
+        fabric are ignored."""
         before = self._standing.get(cell)
         is_news = before is None or before.has_lapsed or _differ(before.orders, orders)
         marked_first = np.argsort(orders.boosts["marked"] == 0, kind="stable")  # as in any plan
@@ -61,7 +62,8 @@ class OrderBook:
         return bool(old)
 
     def joined(self) -> Orders:
-        """With the boosts that have come since the last call. The prober is blind only if every cell is."""
+        """All cells' orders as one, with the boosts that have come since the last call. The prober is blind only if
+        every cell is."""
         every = [each.orders for each in self._standing.values()]
         fresh = [each.orders for each in self._standing.values() if not each.has_lapsed]
         most = _fair_share([orders.total for orders in fresh], self._site.rates.marked)
@@ -78,7 +80,8 @@ class OrderBook:
         )
 
     def _cut_to(self, most: float, orders: Orders) -> np.ndarray:
-        """What a new page needs may already be as little as a policed mirror allows, so the rest is cut first."""
+        """The orders, cut down to `most` probes. What a new page needs may already be as little as a policed mirror
+        allows, so the rest is cut first."""
         if orders.total <= most:
             return orders.streams
         streams = orders.streams.copy()
@@ -92,7 +95,7 @@ class OrderBook:
 
 
 def _differ(old: Orders, new: Orders) -> bool:
-    """Most cells' orders have no probes for this prober, and only repeat what to avoid."""
+    """Whether new orders change anything. Most have no probes for this prober, and only repeat what to avoid."""
     rules = [(it.avoided, it.limited_racks, it.deaf, it.few_repeats, it.pings) for it in (old, new)]
     return (
         bool(len(old.streams) or len(new.streams) or len(new.boosts) or len(old.shadows) + len(new.shadows))

@@ -57,7 +57,7 @@ class Outlet:
         self.late_steps = np.zeros(SLICE_STEPS, np.uint16)  # by how many steps each step of the last slice left late
 
     def send(self, work: Slice, least_spread: float = 0.0) -> Sent:
-        """However late the slice is, it takes the share `least_spread` of its time."""
+        """Sends a slice. However late it is, it takes the share `least_spread` of its time."""
         timing = float(work.due_at), self._now() if least_spread else -np.inf, least_spread
         deadline, sent, failures, blind = float(min(each.deadline for each in work.rounds)), 0, 0, 0
         self.late_steps[:] = 0
@@ -75,7 +75,8 @@ class Outlet:
         return Sent(sent, failures, True, self._now(), blind)
 
     def _send_on_ring(self, ring: SendingRing, work: Slice, timing: Timing, deadline: float) -> Sent:
-        """In one call, unless frames are refused. Each return to Python has two threads wait for the interpreter."""
+        """Sends a slice in one compiled call, unless frames are refused. Each return to Python has two threads wait for
+        the interpreter."""
         writer, done, sent, failures = self.writer, 0, 0, 0
         writer.room, (tables, visits) = room_of(ring), writer.begin_slice(*work[:2], self._rows, work.due_at)
         while done < visits:
@@ -96,8 +97,8 @@ class Outlet:
 
 @hot
 def _write_and_send(done, visits, trains, tables, ring, timing, deadline, due, late_steps):
-    """Until a train is refused. Returns where to go on, the probes that it wrote, and of the last stageful the trains
-    that left and all."""
+    """Writes and sends trains until one is refused. Returns where to go on, the probes that it wrote, and of the last
+    stageful the trains that left and all."""
     sent = gone = filled = 0
     while done < visits and gone == filled:
         done, probes, filled = write_steps(

@@ -60,7 +60,7 @@ class Pauses:
         return [named.pause for _, named in sorted(self._named.items())]
 
     def take_over(self, old: "Pauses", change: Renumbering, racks: range) -> None:
-        """From the one for the last version of the topology."""
+        """Continues the accounts that were kept for the previous topology."""
         self._rounds, self._read_until = old._rounds, old._read_until
         self._move(change.nics[old._nics.start : old._nics.stop], self._nics_of(racks))
         named = ((int(change.nics[nic]), column, each) for (nic, column), each in old._named.items())

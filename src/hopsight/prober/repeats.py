@@ -33,8 +33,8 @@ class RepeatCounts:
 
 @hot
 def _count(graph, is_open, is_usable, segments, route, counts):
-    """As `healthy` counts them: large probes, and replies. Only the cell that ordered a probe hears of its loss, so
-    those are left out."""
+    """Counts repeats as `healthy` counts probes: the large ones, and replies. Only the cell that ordered a probe hears
+    of its loss, so those are left out."""
     for row in segments:
         if row["purpose"] != REPEAT or row["ordered_by"] != NONE:
             continue

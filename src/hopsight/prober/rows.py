@@ -54,8 +54,8 @@ class Round:
         return self.plan.steps // SLICE_STEPS
 
     def states(self, count: int) -> np.ndarray:
-        """Of its first probes, as evidence. Any that an overflow may have left without a reply counts as UNSENT; and so
-        do all that were sent with it, or only the losses would be left out."""
+        """The states of the round's first `count` probes, as evidence. Any that an overflow may have left without a
+        reply counts as UNSENT; and so do all that were sent with it, or only the losses would be left out."""
         rows = self.rows[:count]
         states = rows["state"].copy()
         if self.has_overflowed:
@@ -65,7 +65,7 @@ class Round:
         return states
 
     def as_sent(self) -> np.ndarray:
-        """Its segments, less the runs that count as UNSENT."""
+        """The round's segments, less the runs that count as UNSENT."""
         segments, counts = self.plan.segments.copy(), self.plan.counts
         unsent = np.searchsorted(np.cumsum(counts), np.flatnonzero(self.states(len(self.rows)) == UNSENT), side="right")
         segments["runs"] = (counts - np.bincount(unsent, minlength=len(counts))) // segments["run"]
@@ -73,7 +73,7 @@ class Round:
 
     @cached_property
     def late_steps(self) -> np.ndarray:
-        """For each slice and step: see messages.Heard."""
+        """How late each step of each slice left: see messages.Heard."""
         return np.zeros((self.slices, SLICE_STEPS), np.uint16)
 
     @cached_property

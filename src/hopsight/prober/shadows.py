@@ -24,17 +24,18 @@ def are_shadows(segments: np.ndarray) -> np.ndarray:
 
 
 class ShadowRounds(deque[Round]):
-    """Those that have been looked over, and not yet told of."""
+    """The rounds with shadows that have been looked over, and not yet reported."""
 
     def note(self, sent: Round) -> None:
         if are_shadows(sent.plan.segments).any():
             self.append(sent)
 
     def settled(self, site: Site, slow_at: np.ndarray, now: float) -> Iterator[dict[int, Shadowed]]:
-        """For each round, by the cell that ordered them.
+        """Each settled round's counts, by the cell that ordered its shadows.
 
         A round is left out if the prober may have lost its replies itself, or if the topology has changed since.
-        So are the probes for a NIC that was `slow_at` a recent time: their loss would not be known yet."""
+        So are the probes for a NIC that was `slow_at` a recent time: their loss would not be known yet.
+        """
         while self and now - self[0].ended_at > SETTLED_S:
             sent = self.popleft()
             if sent.plan.topology == site.fabric.fingerprint and not (sent.void or sent.has_overflowed):
@@ -50,13 +51,14 @@ def shadows_of(site: Site, plan: Plan, states: np.ndarray, cell: int = 0) -> np.
 
 
 def _cells_of(segments: np.ndarray) -> np.ndarray:
-    """For each, the cell that ordered it if it is of shadows, or else NONE."""
+    """For each segment, the cell that ordered it if it is of shadows, or else NONE."""
     return np.where(are_shadows(segments), segments["ordered_by"].clip(0), NONE)
 
 
 @inner
 def _fate(states):
-    """Of one run. NONE if it says nothing, since its host was slow or silent, or it was not sent."""
+    """The pattern of loss in one run. NONE if it says nothing, since its host was slow or silent, or it was not
+    sent."""
     lost = last_answered = 0
     for place, state in enumerate(states):
         if PROMPT <= state <= QUEUED:
@@ -76,7 +78,8 @@ def _fate(states):
 
 @kernel
 def _sort_out_ends(fates, row):
-    """Chance takes the end of a short run of loopbacks as often as its start. Only far more ends show a policer."""
+    """Keeps a lost end of a run as a policer's sign only if there are many. Chance takes the end of a short run of
+    loopbacks as often as its start. Only far more ends show a policer."""
     if row["kind"] == SWITCHES and row["run"] == 2 and (fates == END).sum() < LEAST_ENDS + 2 * (fates == LONE).sum():
         fates[fates == END] = LONE
 

@@ -20,8 +20,8 @@ TEST_PORT = LOWEST_PORT - 1  # the source port of the loopbacks that are never w
 
 
 def address_words(fabric: Fabric, prober: int) -> np.ndarray:
-    """By whether IPv6; for each switch, then each target, and last the prober: its `words_of`. It is empty if all of
-    them are probed in IPv4 alone."""
+    """The `words_of` each switch, then each target, and last the prober, in a table for each family. It is empty if all
+    of them are probed in IPv4 alone."""
     keys = np.concatenate([fabric.address, fabric.probed_address, fabric.prober_address[[prober]]])
     if families_of(fabric) == (4,) and has_family(fabric, keys, 4).all():
         return np.zeros((len(FAMILIES), 0, 2), np.int64)
@@ -30,7 +30,8 @@ def address_words(fabric: Fabric, prober: int) -> np.ndarray:
 
 @inner
 def _can_send(own, is_withheld, is_test, nic, route, layers):
-    """`own` and `is_withheld` are those of one family."""
+    """Whether a probe's host and route have the addresses that it needs, and are not withheld. `own` and `is_withheld`
+    are those of one family."""
     for node in route[:layers]:
         if not own[node, 0] | own[node, 1] or (is_withheld[node] and not is_test):
             return False
@@ -42,7 +43,8 @@ def write_singly(
     row, key, probe_id, tokens, nics, routes, layers, words, is_withheld, closed_port, flights, step, data, at, stride,
     is_whole,
 ):  # fmt: skip
-    """As `headers.write_probes`, and with their patterns if each `is_whole`. Returns how many it wrote."""
+    """Writes probes as `headers.write_probes` does, and with their patterns if each `is_whole`. Returns how many it
+    wrote."""
     layout, family = (IPV6, 1) if is_over_ipv6(row) else (IPV4, 0)
     own, first_nic, is_sent = words[family], is_withheld.shape[1], False
     run, payload, dscp, written = signed(row["run"]), payload_of(row, layers), dscp_of(row), 0

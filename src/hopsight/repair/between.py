@@ -53,7 +53,7 @@ _WHY[int(REWIRED)] = "rewired", "the topology then lacked it, or gave it other u
 def at_present(
     labels: Labels, chosen: Selection, picture: Picture, alerts: AlertState, others: Iterable[Happening], now: float
 ) -> BetweenReport:
-    """`others` is all that now holds besides the alerts."""
+    """The answer of `between` for now. `others` is all that now holds besides the alerts."""
     paths = Paths(labels.wiring, chosen.hosts, chosen.uppers, chosen.unprobed)
     seen = Seen.at_present(picture, labels.wiring, alerts, others, paths.meets, now)
     return answer(labels, chosen, paths, seen, None, picture.blind)
@@ -62,7 +62,7 @@ def at_present(
 def answer(
     labels: Labels, chosen: Selection, paths: Paths, seen: Seen, span: tuple[float, float] | None, is_stale: bool
 ) -> BetweenReport:
-    """Without a `span`, `seen` is of the present."""
+    """The report for those hosts. Without a `span`, `seen` is of the present."""
     fabric, found = paths.wiring.fabric, sorted(seen.happenings.values(), key=_urgency)
     found = [*filter(paths.meets, (within(each, *span) for each in found))] if span else found
     crossed, (nics, port_floor) = seen.switches[paths.is_crossed], _nics(paths, seen, found)
@@ -104,7 +104,7 @@ def answer(
 
 
 def _doubts_about_ways(paths: Paths) -> list[str]:
-    """By the topology alone."""
+    """The doubts about the paths that follow from the topology alone."""
     doubts = []
     if paths.unprobed:
         doubts.append(f"Their traffic can cross links that are not probed: {listed([*map(str, paths.unprobed)])}.")
@@ -120,7 +120,8 @@ def _doubts_about_ways(paths: Paths) -> list[str]:
 
 
 def _doubts_about_links(paths: Paths, seen: Seen, found: list[Happening]) -> list[str]:
-    """A switch is healthy by the mean over the links that work, which says nothing of the others."""
+    """Sentences on the links of these paths that are not shown to be sound. A switch is healthy by the mean over the
+    links that work, which says nothing of the others."""
     wiring, doubts = paths.wiring, []
     shut = [wiring.place(*happening.places[0][:2]) for happening in found if happening.kind in SHUT]
     if pair := paths.parted_by(shut):

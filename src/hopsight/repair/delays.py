@@ -40,7 +40,8 @@ class Delays:
         return cls(class_names(probing, fabric), [*dict.fromkeys(lossless)])
 
     def take(self, records: dict[str, tuple[int, bytes]], asked_at: float) -> None:
-        """A record is known only to be younger than the last reading that lacked it."""
+        """Takes in the probers' reports on delay. A record is known only to be younger than the last reading that
+        lacked it."""
         known = self._reports
         self._reports = {
             prober: known[prober]
@@ -51,7 +52,7 @@ class Delays:
         self._read_at = asked_at
 
     def _fresh(self, picture: Picture, now: float) -> list[tuple[DelayReport, list[str]]]:
-        """Each with the racks of its topology."""
+        """The fresh reports, each with the racks of its topology."""
         reports = sorted(self._reports.values(), key=lambda each: each[0])
         if (fabric := picture.fabric).fingerprint not in (known := self._racks):
             kept = [*known.items()][1 - TOPOLOGIES_KEPT :]

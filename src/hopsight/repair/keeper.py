@@ -54,7 +54,7 @@ log = structlog.get_logger()
 
 
 class RepairKeeper:
-    """Thread-safe."""
+    """Keeps labels, maintenance, the timeline and delays fresh. Thread-safe."""
 
     def __init__(
         self, config: Config, ledger: Ledger, tracker: Tracker, node: str = "", gnmi: SwitchWatch | None = None
@@ -115,7 +115,7 @@ class RepairKeeper:
             return self._wiring
 
     def labels(self, fabric: Fabric) -> Labels:
-        """As last read from the ledger."""
+        """The labels as last read from the ledger."""
         with self._lock:
             wiring, known = self.wiring(fabric), self.label_store.known
             if self.last_labels.wiring is not wiring or self.last_labels.labels is not known:
@@ -123,15 +123,15 @@ class RepairKeeper:
             return self.last_labels
 
     def fresh_labels(self, picture: Picture) -> Labels:
-        """With every change that was confirmed before the call, unless this node has no ledger."""
+        """The labels with every change that was confirmed before the call, unless this node has no ledger."""
         if not picture.stale:
             with suppress(LedgerUnavailable):
                 self.label_store.read()
         return self.labels(picture.fabric)
 
     def confirmed(self, asked_at: float) -> tuple[Picture, AlertState, Labels]:
-        """With all that was confirmed before that time, by the monotonic clock. So questions that have waited for their
-        turn share one reading of the ledger, while its picture is true."""
+        """The picture, alerts and labels with all that was confirmed before that time, by the monotonic clock. So
+        questions that have waited for their turn share one reading of the ledger, while its picture is true."""
         now, last = time.monotonic(), self._confirmed
         if not (last and max(asked_at, now - SHARED_S) < last[0] and now <= last[1].expires_at):
             picture, alerts = self._tracker.confirmed_picture()
@@ -190,7 +190,8 @@ class RepairKeeper:
         yield from self.delays.happenings(picture, others, self.slow_racks, [since, now], time.monotonic())
 
     def at_present(self, picture: Picture, now: float) -> list[Happening]:
-        """As `besides_alerts`. Questions share the answer for as long as their picture and the maintenance stand."""
+        """What `besides_alerts` gives for the present. Questions share the answer for as long as their picture and the
+        maintenance stand."""
         if (last := self._present) is None or last[0] is not picture or last[1] != self.works:
             last = self._present = picture, self.works, [*self.besides_alerts(picture, now, now)]
         return last[2]
@@ -198,7 +199,7 @@ class RepairKeeper:
     def seen_in(
         self, wiring: Wiring, names: Collection[str], span: tuple[float, float], matters: Callable[[Happening], object]
     ) -> Seen:
-        """Of those switches and hosts. Raises LedgerUnavailable."""
+        """What was seen of those switches and hosts in the span. Raises LedgerUnavailable."""
         seen = Seen(np.zeros(len(wiring.fabric), SWITCH), set(hashes_of([*names, EVERYWHERE]).tolist()))
         which = np.array([wiring.fabric.number[name] for name in names if name in wiring.fabric.number], int)
         seen.add(self.recorder.stretches(wiring, *span, time.time()), which, *span, matters)
@@ -207,7 +208,8 @@ class RepairKeeper:
         return seen
 
     def catch_up(self) -> None:
-        """Before a page, so that it is held back and routed alike at every node. Raises LedgerUnavailable."""
+        """Reads maintenance and labels before a page, so that it is held back and routed alike at every node. Raises
+        LedgerUnavailable."""
         self._read_works()
         if self.label_store.read() is not self.last_labels.labels:
             self.labels(self._tracker.fabric)

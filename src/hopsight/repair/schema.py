@@ -19,7 +19,7 @@ class _LongRequest(BaseModel):
     @model_validator(mode="before")
     @classmethod
     def _has_few_fields(cls, given: object) -> object:
-        """Its body may be long, and each unknown field would get an error of its own."""
+        """Refuses many fields at once: the body may be long, and each unknown field would get an error of its own."""
         if isinstance(given, dict) and len(given) > 2 * len(cls.model_fields):
             raise ValueError(f"expected only {', '.join(cls.model_fields)}")
         return given
@@ -175,7 +175,7 @@ class PortState(BaseModel):
 
 
 class CounterReport(BaseModel):
-    """It is empty if the configuration has neither `gnmi` nor a Prometheus."""
+    """An alert's port counters. It is empty if the configuration has neither `gnmi` nor a Prometheus."""
 
     source: str = Field("your Prometheus", description="whose word this is")
     readings: list[str] = Field([], description="what the counters say, which packets cannot")

@@ -14,7 +14,7 @@ HIDDEN_S = 60.0  # chosen: for so long a rack stays slow while nothing can be sa
 
 
 class SlowRacks:
-    """Any thread may call it."""
+    """Remembers the slow racks. Any thread may call it."""
 
     def __init__(self, classes: Sequence[str]) -> None:
         self._classes = classes

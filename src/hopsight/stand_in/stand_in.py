@@ -33,7 +33,7 @@ log = structlog.get_logger()
 
 
 class StandIn:
-    """Thread-safe."""
+    """One api node's stand-in for the ledger. Thread-safe."""
 
     def __init__(self, config: Config, node: str, ledger: Ledger, tracker: Tracker) -> None:
         self._apis, self._ledger, self._tracker = sorted(config.apis), ledger, tracker
@@ -52,7 +52,7 @@ class StandIn:
 
     @property
     def events(self) -> list[AlertEvent]:
-        """Those that the ledger may lack, in order."""
+        """The events that the ledger may lack, in order."""
         return self._log.events
 
     @property
@@ -71,7 +71,7 @@ class StandIn:
 
     @property
     def trouble(self) -> str | None:
-        """As a sentence for the operator, since nothing else in the API shows these alerts."""
+        """A sentence for the operator about unconfirmed alerts, since nothing else in the API shows them."""
         switches = [*dict.fromkeys(event.switch for event in self._log.events if event.state != "resolved")]
         return f"there are unconfirmed alerts for {listed(switches, 10)}; see `hopsight alerts`" if switches else None
 
@@ -91,7 +91,7 @@ class StandIn:
         return (self._lending_since if self.is_lending else time.monotonic()) < fresh_until
 
     def alerts(self) -> AlertState:
-        """As this node last read them, and then the unconfirmed events."""
+        """The alerts as this node last read them, followed by the unconfirmed events."""
         with self._lock:
             base, events = self._tracker.alerts, self._log.events
             _, known, alerts = self._overlay if self._overlay and self._overlay[0] is base else (base, 0, base)
@@ -102,7 +102,7 @@ class StandIn:
 
     @contextmanager
     def restricting(self) -> Iterator[None]:
-        """Around a request that may pause, limit or exclude."""
+        """Wraps a request that may pause, limit or exclude."""
         with self._lock:
             self._changes += 1
         try:
@@ -112,7 +112,7 @@ class StandIn:
                 self._changes, self._changed_at = self._changes - 1, time.monotonic()
 
     def serve(self, _: Request, body: bytes) -> Response:
-        """For a prober or a localizer. A page goes out even if this disk fails: the other nodes keep it too."""
+        """Answers a prober or a localizer. A page goes out even if this disk fails: the other nodes keep it too."""
         asked, is_kept = Asked.model_validate_json(body), True
         try:
             with self._lock:
@@ -186,7 +186,7 @@ class StandIn:
 
 
 def _follows(event: AlertEvent, alerts: AlertState) -> bool:
-    """Of a switch whose alerts ended long ago, this node knows no `seq`."""
+    """Whether the event can be its switch's next. This node knows no `seq` of a switch whose alerts ended long ago."""
     last = alerts.last[event.switch].last.seq if event.switch in alerts.last else 0
     if event.switch in alerts.open:
         return event.state != "firing" and event.seq == last + 1

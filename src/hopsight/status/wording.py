@@ -28,7 +28,7 @@ STALE = "This api node has no ledger or no fresh analysis, so what it says may b
 
 
 def describe_fault(event: AlertEvent) -> str:
-    """For example: tor-0-1 drops 0.11% of packets going down, towards the servers."""
+    """Describes an alert, for example: tor-0-1 drops 0.11% of packets going down, towards the servers."""
     said = (describe_part(part) + _describe_causes(part) for part in event.all_parts if part.claims_loss)
     seen = [part.either.seen + _describe_causes(part) for part in event.all_parts if part.either and part.either.seen]
     claims = [f"{event.switch} {text}" for text in ["; and ".join(said)] if text]
@@ -63,7 +63,7 @@ def describe_part(part: Part) -> str:
 
 
 def describe_class(name: str) -> str:
-    """Such as "in the storage class", "IPv6 only", or both."""
+    """Describes a class, such as "in the storage class", "IPv6 only", or both."""
     traffic, family = parts_of(name)
     return ", ".join([f"{family} only"] * bool(family) + [f"in the {traffic} class"] * bool(traffic))
 
@@ -81,7 +81,7 @@ def describe_arms(part: Part) -> list[str]:
 
 
 def _describe_link(part: Part) -> str:
-    """With both ends, where they are known. No probe shows which member of a bundle it took."""
+    """Describes a link with both ends, where they are known. No probe shows which member of a bundle it took."""
     far_end = f"; at {part.peer}, {', '.join(part.peer_interfaces)}" if part.peer_interfaces else ""
     if part.bundle:
         members = f"one of these {len(part.bundle)} links, or several: {', '.join(part.bundle)}"
@@ -123,7 +123,7 @@ def describe_servers(servers: int) -> str:
 
 
 def describe_congestion(event: Part) -> str | None:
-    """Only for loss: no other kind could be a full queue's doing."""
+    """Says whether congestion was ruled out. It is None but for loss: no other kind could be a full queue's doing."""
     if event.kind != "loss":
         return None
     if event.congestion_ruled_out:

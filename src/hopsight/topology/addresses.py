@@ -25,12 +25,12 @@ _keys_by_ipv6: dict[int, dict[bytes, int]] = {}  # by the `id` of a fabric's `ip
 
 
 def families_of(fabric: Fabric) -> tuple[int, ...]:
-    """Those that are probed."""
+    """The families that are probed."""
     return tuple(family for family in FAMILIES if has_family(fabric, fabric.prober_address, family).all())
 
 
 def copy_families(fabric: Fabric) -> tuple[int, ...]:
-    """Those in which mirror copies may come."""
+    """The families in which mirror copies may come."""
     return tuple(family for family in FAMILIES if has_family(fabric, fabric.address, family).any())
 
 
@@ -61,21 +61,22 @@ def numbers_of(fabric: Fabric, keys: np.ndarray, family: int) -> np.ndarray:
 
 
 def checks_of(fabric: Fabric, keys: np.ndarray) -> np.ndarray:
-    """By whether IPv6, and then for each: the last 32 bits of those numbers. Unless IPv6 is probed there is one row."""
+    """The last 32 bits of each key's number, in a row for each family. Unless IPv6 is probed there is one row."""
     if 6 not in families_of(fabric):
         return keys[None]
     return np.array([numbers_of(fabric, keys, family) & LOW_32 for family in FAMILIES], np.uint32)
 
 
 def address_text(fabric: Fabric, key: int | np.integer, family: int = 4) -> str:
-    """Its address in that family, or else in the other."""
+    """A key's address in that family, or else in the other."""
     if (family == 6 or key >> FREE_BITS == MULTICAST) and (row := _rows_of(fabric, np.array([key], np.uint32))[0]) >= 0:
         return socket.inet_ntop(socket.AF_INET6, fabric.ipv6[16 * row :][:16].tobytes())
     return socket.inet_ntoa(int(key).to_bytes(4))
 
 
 def keys_of(fabric: Fabric, texts: Iterable[str]) -> np.ndarray:
-    """For addresses of either family. What is none, or is an IPv6 address that the fabric lacks, gets NO_KEY."""
+    """The keys of addresses of either family. What is none, or is an IPv6 address that the fabric lacks, gets
+    NO_KEY."""
     return np.fromiter((_key_of(fabric, text) for text in texts), np.uint32)
 
 
@@ -92,7 +93,7 @@ def _key_of(fabric: Fabric, text: str) -> int:
 
 
 def _rows_of(fabric: Fabric, keys: np.ndarray) -> np.ndarray:
-    """In the table of IPv6 addresses, or -1."""
+    """Each key's row in the table of IPv6 addresses, or -1."""
     if not len(fabric.ipv6_keys):
         return np.full(len(keys), -1)
     rows = np.searchsorted(fabric.ipv6_keys, keys).clip(max=len(fabric.ipv6_keys) - 1)
@@ -100,7 +101,7 @@ def _rows_of(fabric: Fabric, keys: np.ndarray) -> np.ndarray:
 
 
 class Keys:
-    """Those of a topology file that keeps the rules, written as IPv4 addresses."""
+    """The keys of a valid topology file, written as IPv4 addresses."""
 
     def __init__(self, described: TopologyFile) -> None:
         every = (*described.probers.values(), *(switch.address for switch in described.switches))
@@ -130,8 +131,8 @@ class Keys:
 
 
 def _free_key(packed: bytes, taken: set[int]) -> int:
-    """It depends on the other addresses only if two would get the same. So nearly every key is the same in all versions
-    of a topology, and what has another counts as having gone and come."""
+    """A key for an IPv6 address, which depends on the other addresses only if two would get the same. So nearly every
+    key is the same in all versions of a topology, and what has another counts as having gone and come."""
     bits = int.from_bytes(blake2b(packed, digest_size=4).digest())
     while (key := MULTICAST << FREE_BITS | bits & (1 << FREE_BITS) - 1) in taken:
         bits += 1

@@ -18,7 +18,7 @@ RACKS_HEARD_ABOVE = 5000  # chosen: so many give each of 384 spines thirteen tim
 
 @dataclass(frozen=True)
 class Cells:
-    """Those above the pods come first, so cell 0 has the first top switch."""
+    """The cells. Those above the pods come first, so cell 0 has the first top switch."""
 
     names: list[str]  # each is called after its first switch
     of_switch: np.ndarray  # int32
@@ -38,8 +38,9 @@ class Cells:
 
 
 def divide(fabric: Fabric, graph: Graph, size: int | None) -> Cells:
-    """Into cells of at most `size` switches, unless one pod or plane has more. A cell above the pods counts the leaves
-    that it links to as well. A fabric of that size or less is one cell, and so is one with nothing above its leaves."""
+    """Divides the fabric into cells of at most `size` switches, unless one pod or plane has more. A cell above the pods
+    counts the leaves that it links to as well. A fabric of that size or less is one cell, and so is one with nothing
+    above its leaves."""
     switches, leaf_level = len(fabric), fabric.levels - 2
     is_sampled = np.zeros(switches, bool)
     is_sampled[fabric.first_tor :: math.ceil((switches - fabric.first_tor) / RACKS_HEARD_ABOVE)] = True

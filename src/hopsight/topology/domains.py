@@ -19,7 +19,7 @@ class Domain(NamedTuple):
 
 
 def domains_of(fabric: Fabric) -> list[Domain]:
-    """In the order of their racks. Worked out once for each Fabric."""
+    """The domains in the order of their racks. Worked out once for each Fabric."""
     if "domains" not in vars(fabric):
         vars(fabric)["domains"] = _find_domains(fabric)
     return list(vars(fabric)["domains"])

@@ -40,7 +40,7 @@ def probed_addresses(probers: Collection[str]) -> list[str]:
 
 
 def families_in(addresses: Iterable[str]) -> set[int]:
-    """Those that all of them have."""
+    """The families that all of the addresses have."""
     return set(FAMILIES).intersection(*({it for it in FAMILIES if in_family(own, it) is not None} for own in addresses))
 
 
@@ -60,7 +60,7 @@ def is_of_one_machine(ipv6: str) -> bool:
 
 
 def one_address(given: str | list[str]) -> str:
-    """Of a switch, a prober or one NIC. Of several IPv6 addresses the first counts."""
+    """The address of a switch, a prober or one NIC. Of several IPv6 addresses the first counts."""
     if isinstance(given, str):
         return _shortest(given) if type(given) is str else given
     ipv4, ipv6 = _by_family(given)
@@ -70,8 +70,9 @@ def one_address(given: str | list[str]) -> str:
 
 
 def nic_addresses(given: str | list[str | list[str]]) -> list[str]:
-    """Of a host. A NIC with both families is a list of its own. A plain list with both has a NIC for each IPv4 address,
-    and its IPv6 addresses are theirs in the same order; or are passed over, if it is not plain whose they are."""
+    """A host's addresses, one for each NIC. A NIC with both families is a list of its own. A plain list with both has a
+    NIC for each IPv4 address, and its IPv6 addresses are theirs in the same order; or are passed over, if it is not
+    plain whose they are."""
     if isinstance(given, str):
         return [one_address(given)]
     plain = [address for address in given if type(address) is str]
@@ -125,7 +126,7 @@ def _read_nics(value: Any, check: ValidatorFunctionWrapHandler) -> list[str]:
 
 
 def _write_nics(addresses: list[str]) -> list[str | list[str]]:
-    """A plain list of both families would be read as pairs."""
+    """A host's addresses as the file has them. A plain list of both families would be read as pairs."""
     written = [*map(as_written, addresses)]
     is_mixed = len({":" in address for address in addresses}) > 1
     return [[own] if is_mixed and isinstance(own, str) else own for own in written]

@@ -76,12 +76,12 @@ class Fabric:
 
     @cached_property
     def levels(self) -> int:
-        """Down to the deepest rack."""
+        """The number of levels, down to the deepest rack."""
         return int(self.level.max()) + 1
 
     @cached_property
     def first_tor(self) -> int:
-        """Only empty racks' ToRs come between it and the first NIC's."""
+        """The number of the first ToR. Only empty racks' ToRs come between it and the first NIC's."""
         first = int(self.nic_switch[0]) if len(self.nic_switch) else len(self)
         while first and (self.port_peer[at := self.ports(first - 1)][self.port_kind[at] == TO_SWITCH] < first).all():
             first -= 1
@@ -134,12 +134,12 @@ class Fabric:
 
     @cached_property
     def target_address(self) -> np.ndarray:
-        """For each NIC: the racks', and then those above the racks."""
+        """The address of each NIC: the racks', and then those above the racks."""
         return np.append(self.nic_address, addresses_of(self.upper_addresses)) if self.upper_hosts else self.nic_address
 
     @cached_property
     def probed_address(self) -> np.ndarray:
-        """For all that a plan can name as a probe's NIC: the hosts' NICs, and then the ToRs themselves."""
+        """The addresses of all that a plan can name as a probe's NIC: the hosts' NICs, and then the ToRs themselves."""
         return np.append(self.target_address, self.address[self.first_tor :])
 
     @cached_property
@@ -185,7 +185,8 @@ class Fabric:
 
 
 def unless_all_zero(column: np.ndarray) -> np.ndarray:
-    """An empty column leaves the fingerprint as it was before there was such a column."""
+    """The column, or an empty one if it is all zeros. An empty column leaves the fingerprint as it was before there was
+    such a column."""
     return column if column.any() else column[:0]
 
 

@@ -36,7 +36,8 @@ class Folding:
         return cls(fleet, graph, cells, cell, node_of, first[is_kept], is_own[is_kept])
 
     def with_hosts_of(self, fleet: Fabric, graph: Graph) -> "Folding":
-        """For a fleet that `differs_only_in_hosts`. The small fabric is kept, unless one of those hosts is in it."""
+        """This folding for a fleet that `differs_only_in_hosts`. The small fabric is kept, unless one of those hosts is
+        in it."""
         new, built = replace(self, fleet=fleet, fleet_graph=graph), vars(self)
         kept = [switches for _, switches in stretches(self.switches)]
         for part, read in (("graph", _numbers_of), ("fabric", _names_of)):
@@ -47,7 +48,7 @@ class Folding:
 
     @cached_property
     def is_stand_in(self) -> np.ndarray:
-        """For each node here. Another cell's ToR always is one, since it lacks its NICs."""
+        """Whether each node here is a stand-in. Another cell's ToR always is one, since it lacks its NICs."""
         is_tor = (self.fleet.first_tor <= self.nodes) & (self.nodes < len(self.fleet))
         return np.asarray((np.bincount(self.node_of) > 1) | (is_tor & ~self.owned))
 
@@ -126,7 +127,7 @@ class Folding:
 
 
 def foldings_of(fleet: Fabric, graph: Graph, cells: Cells) -> list[Folding]:
-    """One for each cell; none if the fleet is a single cell, which needs no folding."""
+    """A folding for each cell; none if the fleet is a single cell, which needs no folding."""
     return [Folding.of(fleet, graph, cells, cell) for cell in range(len(cells)) if len(cells) > 1]
 
 
@@ -144,7 +145,7 @@ def _besides_hosts(fleet: Fabric) -> list[bytes | list[str]]:
 
 
 def _rows_of(fleet: Fabric, switches: slice) -> tuple[slice, slice]:
-    """Those switches' ports, and their NICs."""
+    """The rows of those switches' ports, and of their NICs."""
     ends = np.array([switches.start, switches.stop], np.int32)
     return slice(*fleet.port_start[ends].tolist()), slice(*fleet.nic_switch.searchsorted(ends).tolist())
 
@@ -163,7 +164,7 @@ def _names_of(fleet: Fabric, switches: slice) -> list[list[str]]:
 
 
 def _ranks(fleet: Fabric) -> np.ndarray:
-    """For each node; -1 for a prober."""
+    """Each node's rank; -1 for a prober."""
     return np.append(fleet.rank, np.full(len(fleet.prober_names), -1))
 
 

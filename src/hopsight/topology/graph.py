@@ -34,8 +34,8 @@ class Graph(NamedTuple):
 
 
 def build_graph(fabric: Fabric) -> tuple[Graph, np.ndarray]:
-    """Also gives each port's row in the fabric's own tables, or NONE for a prober's port.
-    Parallel links are one port, since no copy shows which of them a probe took."""
+    """The graph, and each port's row in the fabric's own tables, or NONE for a prober's port. Parallel links are one
+    port, since no copy shows which of them a probe took."""
     level = np.append(fabric.level, np.full(len(fabric.prober_names), -1)).astype(np.int32)
     offsets = np.zeros(4, np.int32)
     offsets[[TO_SWITCH, TO_PROBER, TO_NIC]] = 0, len(fabric), len(level)
@@ -61,7 +61,8 @@ def build_graph(fabric: Fabric) -> tuple[Graph, np.ndarray]:
 
 @kernel
 def _number_ports(level, starts, peers, nic_switch):
-    """Nothing is sorted. Each node in turn takes the next port of each of its neighbours, which puts those in order."""
+    """Numbers the ports without sorting. Each node in turn takes the next port of each of its neighbours, which puts
+    those in order."""
     nodes = len(level)
     sides, met_by = np.zeros(2 * nodes + 1, np.int32), np.full(nodes, NONE, np.int32)
     for node in range(nodes):
@@ -104,12 +105,12 @@ def ports_of(graph: Graph, node: int, side: int | None = None) -> range:
 
 
 def side_ports(graph: Graph) -> np.ndarray:
-    """Those of the side links, in order of owner and then of peer."""
+    """The ports of the side links, in order of owner and then of peer."""
     return np.arange(graph.sides[-1], len(graph.peer))
 
 
 def sides_of_ports(graph: Graph) -> np.ndarray:
-    """For each port: twice its node, plus its side."""
+    """For each port, twice its node plus its side."""
     return np.asarray(2 * graph.owner + (np.arange(len(graph.peer)) >= graph.sides[2 * graph.owner + 1]), np.int64)
 
 
@@ -145,7 +146,7 @@ def width(graph, node, side):
 
 @step
 def port_towards(graph, node, side, peer):
-    """NONE if either node is, or if no port on that side leads there."""
+    """The node's port to that peer; NONE if either is NONE, or if no port on that side leads there."""
     if node < 0 or peer < 0:
         return NONE
     low, high = np.int64(graph.sides[2 * node + side]), np.int64(graph.sides[2 * node + side + 1])

@@ -19,7 +19,8 @@ from hopsight.topology.watchable import watchable
 
 @contextmanager
 def without_collection() -> Iterator[None]:
-    """A topology is millions of lists and has no cycles. Looking for some took a quarter of the time to load it."""
+    """Turns the garbage collector off meanwhile. A topology is millions of lists and has no cycles. Looking for some
+    took a quarter of the time to load it."""
     was_enabled = gc.isenabled()
     gc.disable()
     try:
@@ -51,7 +52,7 @@ def build_fabric(described: TopologyFile) -> Fabric:
 
 @without_collection()
 def fabric_of(described: TopologyFile) -> Fabric:
-    """For a topology that is known to keep the rules."""
+    """Builds a topology that is known to keep the rules."""
     part, keys = watchable(described), Keys(described)
     described, level = keys.in_place_of_addresses(part.clos), levels_of(part.clos)
     switches = in_order(described, level)
@@ -114,6 +115,6 @@ def tables_of(switches: list[Switch], level: dict[str, int], probers: dict[str, 
 
 
 def _addresses_by_switch(clos: TopologyFile) -> dict[str, Iterator[str]]:
-    """Of the NICs on its ports. A host's addresses go to its ports in the order of the file."""
+    """The addresses of the NICs on each switch's ports. A host's addresses go to its ports in the order of the file."""
     left = {host: iter(addresses) for host, addresses in clos.hosts.items()}
     return {switch.name: iter([next(left[peer]) for peer in switch.ports if peer in left]) for switch in clos.switches}

@@ -26,6 +26,6 @@ def reach_of(graph: Graph) -> np.ndarray:
 
 
 def open_below_tops(graph: Graph, avoided_switches: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """As `routes.open_ports`, if only those of the switches that link to a prober were avoided."""
+    """What `routes.open_ports` gives, if only those of the switches that link to a prober were avoided."""
     is_open, is_usable = open_ports(graph, avoided_switches[:0], avoided_switches[graph.level[avoided_switches] == 0])
     return is_open, is_usable

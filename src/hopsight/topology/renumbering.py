@@ -31,7 +31,7 @@ class Renumbering:
 
     @classmethod
     def of_fleets(cls, source: tuple[Fabric, Graph, Cells], target: tuple[Fabric, Graph, Cells]) -> "Renumbering":
-        """Both must have the same probers."""
+        """The renumbering between two fleets, which must have the same probers."""
         (old, old_graph, old_cells), (new, new_graph, new_cells) = source, target
         found = np.array([new.number.get(name, NONE) for name in old.names])
         is_same = (new.address[found] == old.address) & (new.level[found] == old.level)
@@ -44,7 +44,7 @@ class Renumbering:
         return cls(old_graph, new_graph, np.append(switches, len(new) + np.arange(len(new.prober_names))), nics)
 
     def reversed(self) -> "Renumbering":
-        """Of fleets alone: in a cell, two stand-ins may go to the same one."""
+        """The opposite renumbering. It works only for fleets: in a cell, two stand-ins may go to the same one."""
         target = self.target
         nodes, nics = _inverse(self.nodes, len(target.level)), _inverse(self.nics, len(target.nic_port))
         return Renumbering(target, self.source, nodes, nics)
@@ -61,7 +61,7 @@ class Renumbering:
 
     @cached_property
     def peers(self) -> np.ndarray:
-        """For the numbers in `Graph.peer`: the nodes, and then the NICs."""
+        """The table for the numbers in `Graph.peer`: the nodes, and then the NICs."""
         return np.append(self.nodes, np.where(self.nics == NONE, NONE, self.nics + len(self.target.level)))
 
     @cached_property
@@ -70,9 +70,9 @@ class Renumbering:
 
     @cached_property
     def places(self) -> np.ndarray:
-        """For what `messages.crossing_key` counts by: the ports, and then the nodes. Where many uplinks of a switch
-        above the racks lead to switches that the target lacks, they count as its first. Or it would seem to have lost
-        a far larger share of its probes than it has."""
+        """The table for what `messages.crossing_key` counts by: the ports, and then the nodes. Where many uplinks of a
+        switch above the racks lead to switches that the target lacks, they count as its first. Or it would seem to have
+        lost a far larger share of its probes than it has."""
         graph, ports = self.source, self.ports.copy()
         lacking = np.flatnonzero((ports == NONE) & are_uplinks(graph) & (graph.owner < first_tor_of(graph)))
         lacking = lacking[(self.nodes[graph.owner[lacking]] != NONE) & (self.nodes[graph.peer[lacking]] == NONE)]
@@ -103,7 +103,7 @@ class Renumbering:
         return ports[(self.nodes[self.source.owner[ports]] != NONE) & (self.nodes[self.source.peer[ports]] != NONE)]
 
     def lacks_a_link_of(self, paths: np.ndarray) -> np.ndarray:
-        """For each row of the source's nodes."""
+        """For each row of the source's nodes, whether the target lacks one of its links."""
         if not len(ports := self.lacking_links):
             return np.zeros(len(paths), bool)
         lacking = _pairs(self.source.owner[ports], self.source.peer[ports])
@@ -145,7 +145,7 @@ def _match_nics(racks, old_start, old_address, new_start, new_address, found):
 
 
 def _keep_ipv6(old: Fabric, new: Fabric, keys: np.ndarray) -> np.ndarray:
-    """For each: whether it has the same IPv6 address in both, or none in either."""
+    """For each key, whether it has the same IPv6 address in both fabrics, or none in either."""
     if not (len(old.ipv6) or len(new.ipv6)):
         return np.ones(len(keys), bool)
     return np.asarray((octets_of(old, keys, 6) == octets_of(new, keys, 6)).all(axis=1))
@@ -163,7 +163,7 @@ def _pairs(first: np.ndarray, second: np.ndarray) -> np.ndarray:
 
 
 def _places_in(values: np.ndarray, wanted: np.ndarray) -> np.ndarray:
-    """NONE for any that is not among the values."""
+    """Each wanted value's place among the values, or NONE."""
     order = np.argsort(values, kind="stable")
     found = order.take(np.searchsorted(values[order], wanted), mode="clip")
     return np.where(values[found] == wanted, found, NONE)

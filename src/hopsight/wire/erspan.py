@@ -42,8 +42,8 @@ def _after_gre(data, gre):
 
 @step
 def read_gre(data, gre, end):
-    """From a GRE header: the ERSPAN type (0 if this is no copy of an Ethernet frame), the sequence number (-1 without
-    one) and where the frame starts."""
+    """Reads a GRE header. Returns the ERSPAN type (0 if this is no copy of an Ethernet frame), the sequence number (-1
+    without one) and where the frame starts."""
     nothing = (0, -1, 0)
     if gre + 4 > end:
         return nothing

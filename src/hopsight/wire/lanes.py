@@ -51,7 +51,7 @@ for _operation in INSTRUCTIONS.items():
 
 
 def _pointer(context, builder, array_type, array, offset, kind):
-    """To a value of that kind, so many bytes into a contiguous array."""
+    """A pointer to a value of that kind, so many bytes into a contiguous array."""
     view = context.make_array(array_type)(context, builder, array)
     for edge in (0, context.get_abi_sizeof(kind) - 1) if context.enable_boundscheck else ():
         size = builder.mul(view.nitems, view.itemsize)
@@ -91,7 +91,7 @@ def lane_numbers(_):
 
 @intrinsic
 def spread(_, number):
-    """In every lane."""
+    """The number in every lane."""
     return lanes(lanes), lambda context, builder, signature, args: args[0]
 
 
@@ -107,7 +107,7 @@ def load(_, array, offset):
 
 @intrinsic
 def gather(_, array, indexes):
-    """Of the array's 32-bit words, whatever its type."""
+    """The array's 32-bit words at those indexes, whatever its type."""
 
     def build(context, builder, signature, args):
         wide, pointers = ir.VectorType(INT64, LANES), ir.VectorType(INT32.as_pointer(), LANES)
@@ -126,13 +126,13 @@ def gather(_, array, indexes):
 
 @intrinsic
 def is_below(_, left, right):
-    """All ones in the lanes where that holds, and otherwise 0. Words have no sign."""
+    """All ones in the lanes where `left` is below `right`, and otherwise 0. Words have no sign."""
     return lanes(lanes, lanes), lambda _, builder, __, args: builder.sext(builder.icmp_unsigned("<", *args), VECTOR)
 
 
 @intrinsic
 def is_zero(_, words):
-    """In every lane."""
+    """Whether every lane is zero."""
 
     def build(context, builder, signature, args):
         bits = builder.bitcast(builder.icmp_unsigned("!=", args[0], VECTOR(None)), ir.IntType(LANES))
@@ -171,7 +171,7 @@ def store_rows(_, array, offset, rows, columns):
 
 @intrinsic
 def store_apart(_, array, offset, stride, rows, columns):
-    """As `store_rows`, for one or more rows that start `stride` bytes apart. The columns come in fours."""
+    """Stores as `store_rows` does, but rows that start `stride` bytes apart. The columns come in fours."""
 
     def build(context, builder, signature, args):
         vectors, last = _columns(context, builder, columns, args[4]), builder.sub(args[3], INT64(1))
@@ -191,7 +191,7 @@ def store_apart(_, array, offset, stride, rows, columns):
 
 
 def _transposed(builder, four):
-    """Within each four lanes, which every processor does in eight instructions."""
+    """Transposes four vectors within each four lanes, which every processor does in eight instructions."""
     for _ in range(2):
         pairs = [(one, other, half) for one, other in ((four[0], four[2]), (four[1], four[3])) for half in (0, 2)]
         order = [first + place for first in range(0, LANES, QUAD) for place in (0, LANES, 1, LANES + 1)]

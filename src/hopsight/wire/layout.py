@@ -55,7 +55,7 @@ def carries(layout, data, at, protocol):
 
 @step
 def length_of(layout, data, at):
-    """Of the packet as it was sent, with this header."""
+    """The length of the packet as it was sent, with this header."""
     return get16(data, at + layout.length_at) + layout.uncounted_bytes
 
 
@@ -80,14 +80,15 @@ def destination_of(layout, data, at):
 
 @step
 def flow_label(port):
-    """A flow has one label, so switches that hash it keep the flow on one path. It is scrambled, or it would cancel
-    the port in a hash that only adds fields up."""
+    """The IPv6 flow label for a source port. A flow has one label, so switches that hash it keep the flow on one path.
+    It is scrambled, or it would cancel the port in a hash that only adds fields up."""
     return port * 0x9E3779B1 >> 12 & 0xFFFFF | 1
 
 
 @step
 def address_sum(address):
-    """Its share of a checksum. The writers take an address as its first and last 64 bits, with IPv4's in the last."""
+    """An address's share of a checksum. The writers take an address as its first and last 64 bits, with IPv4's in the
+    last."""
     high, low = address
     return (high >> 32 & LOW_32) + (high & LOW_32) + (low >> 32 & LOW_32) + (low & LOW_32)
 
@@ -146,5 +147,5 @@ def _fill(table, numbers):
 
 @step
 def position_of(table, number):
-    """The first that has it, or -1."""
+    """The position of the first entry that has that number, or -1."""
     return table[_slot_of(table, number), 1]

@@ -131,7 +131,8 @@ def word_sum(data, offset, length):
 
 @intrinsic
 def wrapping_product(_, first, second):
-    """Numba's `*` promises LLVM that it never overflows, and LLVM then drops masks that a hash needs."""
+    """A product that may overflow. Numba's `*` promises LLVM that it never overflows, and LLVM then drops masks that a
+    hash needs."""
     return types.int64(types.int64, types.int64), lambda context, builder, signature, args: builder.mul(*args)
 
 

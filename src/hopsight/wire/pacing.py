@@ -17,7 +17,7 @@ _send = types.ExternalFunction("sendmmsg", types.int32(types.int32, types.intp, 
 
 
 def wake_punctually() -> None:
-    """By default the kernel may wake a thread 50 microseconds late, to save waking twice."""
+    """Takes away the timer slack by which the kernel may wake a thread 50 microseconds late."""
     ctypes.CDLL(None).prctl(PR_SET_TIMERSLACK, 1000)
 
 

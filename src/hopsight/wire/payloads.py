@@ -37,8 +37,8 @@ def _pattern_of(layout, data, at):
 
 @inner
 def has_its_pattern(layout, data, at, payload):
-    """Of the SYN at `at`; False for lengths that no probe has. It fetches a later line for each that it compares, so
-    that memory is never idle and no burst of fetches holds up the core."""
+    """Whether the SYN at `at` has its pattern; False for lengths that no probe has. It fetches a later line for each
+    that it compares, so that memory is never idle and no burst of fetches holds up the core."""
     start, length = at + _head_bytes(layout), payload - ID_BYTES
     if length < LINE_BYTES or length % 4:
         return length == 0
@@ -55,8 +55,8 @@ def has_its_pattern(layout, data, at, payload):
 
 @inner
 def _is_bad(layout, data, at, summed, length, rest):
-    """`rest` is the sum of all but the first bytes. Those are summed in the machine's own byte order, which in ones'
-    complement only shifts the sum by a byte."""
+    """Whether the TCP checksum is wrong. `rest` is the sum of all but the first bytes. Those are summed in the
+    machine's own byte order, which in ones' complement only shifts the sum by a byte."""
     total = rest + TCP + length - layout.header_bytes << 8
     for word in range(layout.source_at >> 2, summed >> 2):
         total += raw32(data, at + 4 * word)
@@ -65,13 +65,13 @@ def _is_bad(layout, data, at, summed, length, rest):
 
 @inner
 def is_bad_reset(layout, data, at):
-    """As `has_bad_checksum`, for a packet with no payload."""
+    """Whether a packet with no payload `has_bad_checksum`."""
     return _is_bad(layout, data, at, layout.header_bytes + TCP_BYTES, layout.header_bytes + TCP_BYTES, 0)
 
 
 @inner
 def inspect_head(layout, data, at, payload):
-    """As `inspect_syn`, for one that `has_its_pattern`."""
+    """What `inspect_syn` gives, for a SYN that `has_its_pattern`."""
     rest = PATTERN_SUMS[np.uint64(_pattern_of(layout, data, at)), np.uint64(payload >> 2)]
     is_bad = _is_bad(layout, data, at, _head_bytes(layout), layout.header_bytes + TCP_BYTES + payload, rest)
     return digest_as_sent(get64(data, at + layout.header_bytes + TCP_BYTES), payload), is_bad
@@ -79,7 +79,7 @@ def inspect_head(layout, data, at, payload):
 
 @step
 def inspect_syn(layout, data, at, payload):
-    """Its payload's `digest`, and whether it `has_bad_checksum`."""
+    """Returns the `digest` of a SYN's payload, and whether it `has_bad_checksum`."""
     if has_its_pattern(layout, data, at, payload):
         return inspect_head(layout, data, at, payload)
     start = at + layout.header_bytes + TCP_BYTES

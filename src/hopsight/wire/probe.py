@@ -60,13 +60,13 @@ def largest_payload(layout, layers):
 
 @step
 def write_layer(layout, data, at, length, dscp, source, waypoint):
-    """It has no flow label, so that a layer of either family is hashed by its addresses alone."""
+    """Writes one layer, with no flow label, so that in either family it is hashed by its addresses alone."""
     write_header(layout, data, at, length, layout.tunnel, dscp, 0, source, waypoint)
 
 
 @step
 def write_head(layout, data, at, probe_id, token, payload, dscp, source, destination, source_port, closed_port):
-    """All of a SYN but its pattern. The sequence number is such that the reset acknowledges the token."""
+    """Writes all of a SYN but its pattern. The sequence number is such that the reset acknowledges the token."""
     length, tcp = layout.header_bytes + TCP_BYTES + payload, at + layout.header_bytes
     write_header(layout, data, at, length, TCP, dscp, flow_label(source_port), source, destination)
     ports, sequence = source_port << 16 | closed_port, (token - 1 - payload) & LOW_32
@@ -115,7 +115,8 @@ def flow_check(target, port):
 
 @step
 def digest(data, at, length):
-    """Each word has its own weight, so changes that cancel in the TCP checksum do not cancel here."""
+    """A 32-bit digest of a payload. Each word has its own weight, so changes that cancel in the TCP checksum do not
+    cancel here."""
     total = 0
     for word in range(length >> 2):
         total += raw32(data, at + 4 * word) * np.int64(DIGEST_WEIGHTS[word])
@@ -124,7 +125,8 @@ def digest(data, at, length):
 
 @step
 def has_bad_checksum(layout, data, at, end):
-    """Of the TCP segment in the packet at `at`. The addresses lie just before it, so one sum covers them too."""
+    """Whether the TCP checksum of the packet at `at` is wrong. The addresses lie just before it, so one sum covers them
+    too."""
     start = at + layout.source_at
     return fold(word_sum(data, start, end - start) + TCP + end - at - layout.header_bytes) != 0xFFFF
 

@@ -35,7 +35,7 @@ PLACE = np.dtype([("sent", "i8"), ("lot", "i8"), ("used", "i8"), ("unrung_at", "
 
 
 class SendingRing(NamedTuple):
-    """All that the compiled loops need of it."""
+    """All that the compiled loops need of a ring."""
 
     words: np.ndarray
     slots: np.ndarray
@@ -52,7 +52,7 @@ class SendingRing(NamedTuple):
 
 class RingSender:
     def __init__(self, bank: Bank, ring: int, bell: int) -> None:
-        """It rings the `bell` after each step's frames."""
+        """The sender rings the `bell` after each step's frames."""
         lots, place = np.array(lay_out_pool(bank.data, bank.pool(ring))), np.array([(0, 0, LOT_BYTES, np.inf)], PLACE)
         stage = untouched_zeros((STAGE_BYTES + CHUNK_BYTES,), np.dtype(np.uint8))
         self.ring = SendingRing(
@@ -64,7 +64,7 @@ class RingSender:
         return room_of(self.ring) if _make_room(self.ring, STAGE_BYTES) else None
 
     def send(self, packets: Packets) -> bool | Refused:
-        """All of what was written in the last room, each train at its time; or none, if the ring is too full."""
+        """Sends all that was written in the last room, each train at its time; or none, if the ring is too full."""
         gone = send_frames(self.ring, packets.trains, packets.send_by, True) if packets.data is self.ring.stage else 0
         return gone == len(packets.trains) or Refused(offsets_of(packets.trains[gone:]))
 
@@ -80,7 +80,8 @@ def _unfinished(ring):
 
 @hot
 def _make_room(ring, size):
-    """Returns whether it can. After a full lot it takes the first that is free, so that few pages are touched."""
+    """Makes room for that many bytes, and returns whether it can. After a full lot it takes the first that is free, so
+    that few pages are touched."""
     place = ring.place[0]
     if place["used"] + size > LOT_BYTES:
         finished = place["sent"] - _unfinished(ring)

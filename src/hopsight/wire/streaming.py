@@ -16,7 +16,7 @@ def _element(context, builder, array_type, array, index):
 
 @intrinsic
 def expect_later(_, data, offset):
-    """As `memory.expect`, but only into the second cache, which can wait for three times as many lines at once."""
+    """Prefetches as `memory.expect` does, but only into the second cache, which can await three times as many lines."""
 
     def build(context, builder, signature, args):
         shape = ir.FunctionType(ir.VoidType(), [BYTE_POINTER, INT32, INT32, INT32])

@@ -120,13 +120,13 @@ class UplinkSender:
         self._barred = np.sort(np.concatenate(keys))
 
     def choices(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-        """For `choose_uplink`."""
+        """The tables for `choose_uplink`."""
         if time.monotonic() - self._checked_at > LINK_CHECK_S:
             self._check_links()
         return self._neighbours, self._by_bucket, self._barred
 
     def _check_links(self) -> None:
-        """Only the flows of a link that went down move."""
+        """Notes which uplinks are running. Only the flows of a link that went down move."""
         running = np.array([self._is_running(uplink.interface) for uplink in self._uplinks])
         for at in np.flatnonzero(running).tolist():  # one that was made again has a new index
             with contextlib.suppress(OSError):

@@ -81,7 +81,8 @@ class _Night:
             self._note(at, "mitigated", [switch], verdict, why or "", self._truth.against_mitigated(switch, at))
 
     def _is_answered(self, asked_at: float, parts: list[str], reserves: bool, at: float) -> bool:
-        """A drain is rightly safe if it was so at any moment between the question and the answer."""
+        """Asks about a drain, checks any answer, and returns whether there was one. A drain is rightly safe if it was
+        so at any moment between the question and the answer."""
         with suppress(NotFound):
             if not (found := self.desk.drain(parts, asked_at)):
                 return False
@@ -99,7 +100,7 @@ class _Night:
         )
 
     def _switch(self) -> str:
-        """Mostly one near the troubles."""
+        """A random switch, mostly one near the troubles."""
         return self._chance.choice(self._drawn.near if self._chance.random() < 0.75 else self._truth.racks)
 
     def _link(self) -> str:

@@ -33,7 +33,8 @@ from hopsight_lab.sim.topologies import Tick
 
 
 class Desk(Simulation):
-    """Call `look` before each moment's questions. They raise NotFound for a part that has left the topology."""
+    """A simulation that answers an operator's questions. Call `look` before each moment's questions. They raise
+    NotFound for a part that has left the topology."""
 
     def __init__(self, scenario: Scenario) -> None:
         super().__init__(scenario)
@@ -56,7 +57,7 @@ class Desk(Simulation):
         return self.reserved + [Work(**dict(work)) for work in self.ledger.works]
 
     def drain(self, parts: list[str], asked_at: float) -> DrainReport | None:
-        """None while it waits for evidence."""
+        """A drain check's report; None while it waits for evidence."""
         known, places = Parts(self._picture, self._wiring, self._alerts), self._wiring.named(parts)
         given = self._labels, known, absences(known, self.works), places, 0.5
         check = partial(drains.check_drain, *given, members=self._members(places), works=self.works)
@@ -72,7 +73,7 @@ class Desk(Simulation):
         return between.at_present(self._labels, chosen, self._picture, self._alerts, others, self._now)
 
     def mitigated(self) -> dict[str, str | None]:
-        """For each open alert."""
+        """Why each open alert is mitigated, or None."""
         return dict.fromkeys(sorted(self._alerts.open)) | mitigations(self._picture, self._wiring, self._alerts)
 
     def verify(self, part: str) -> None:
@@ -83,7 +84,7 @@ class Desk(Simulation):
             )
 
     def results(self) -> list[VerifyReport]:
-        """Of the verifications that have just ended."""
+        """The reports of the verifications that have just ended."""
         results, wiring, now = [], self._wiring, self._now
         for due in [each for each in self._running if now > each.at + each.seconds + LAST_COUNTS_S]:
             seen, stretches = (

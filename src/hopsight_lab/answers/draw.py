@@ -25,7 +25,8 @@ class Draw(NamedTuple):
 
 
 def draw(seed: int, files: Sequence[Path]) -> Draw:
-    """Seeds take the wirings in turn. The last is divided into cells, and its topology keeps changing."""
+    """The scenario for a seed. Seeds take the wirings in turn. The last is divided into cells, and its topology keeps
+    changing."""
     chance, is_sound = Random(f"answers {seed}"), seed % SOUND_EVERY == 0
     wirings: dict[str, Any] = {file.stem: {"file": file} for file in sorted(files)}
     wirings |= zip(("clos", "two-nics-no-egress", "two-levels", "cells-and-changes"), SHAPES, strict=True)
@@ -88,7 +89,7 @@ class _Troubles:
         self._add(*choice(kinds))
 
     def add_fault(self) -> None:
-        """Half of them are later taken out of service, wholly or in part."""
+        """Adds a fault. Half of the faults are later taken out of service, wholly or in part."""
         chance, (upper, lower) = self._chance, self._chance.choice(self._links)
         link, switch = {"switch": upper, "peer": lower}, {"switch": upper}
         full_size = link | {

@@ -69,7 +69,8 @@ def toggle_maintenance(site: Site, api: Api, chore: dict) -> dict:
 
 
 def hedge_maintenance(site: Site, api: Api, chore: dict) -> dict:
-    """Requests straight to a node. If one waits there, it is confirmed and then undone at the other node.
+    """Changes a maintenance by requests straight to one node. If one waits there, it is confirmed and then undone at
+    the other node.
 
     That state is held until the request has ended, so that no later change can hide a late one.
     """
@@ -116,7 +117,7 @@ def hedge_maintenance(site: Site, api: Api, chore: dict) -> dict:
 
 
 def crowd_readers(site: Site, api: Api, chore: dict) -> dict:
-    """Half ask for the whole history, and half wait for an alert. None of them ever reads."""
+    """Opens many readers. Half ask for the whole history, and half wait for an alert. None of them ever reads."""
     paths = [
         "/feeds/outcomes?cursor=",
         "/feeds/alerts?wait_s=20&cursor=" + api.insist("GET", "/alerts").json()["cursor"],
@@ -185,7 +186,7 @@ def unmount_archive(site: Site, api: Api, chore: dict) -> dict:
 
 
 def change_topology(site: Site, api: Api, chore: dict) -> dict:
-    """First to a broken file, and then to one in which a switch has no mirror."""
+    """Changes the topology, first to a broken file, and then to one in which a switch has no mirror."""
     file, new = site.folder / site.config["topology"], site.folder / "topology.new"
     topology = json.loads(file.read_text())
     next(switch for switch in topology["switches"] if switch["name"] == chore["switch"])["mirror"] = None

@@ -27,12 +27,12 @@ STUCK_EVERY, STUCK_S = 10, 30  # it crashes on the events of one switch in so ma
 
 
 def is_rejected(event: dict) -> bool:
-    """By the webhook `picky`, for ever."""
+    """Whether the webhook `picky` rejects this event for ever."""
     return event.get("state") == "acknowledged" and event["switch"].endswith("1")
 
 
 class Receivers:
-    """They listen until `running` is closed. `notify` is for hopsight's configuration."""
+    """The receivers, which listen until `running` is closed. `notify` is for hopsight's configuration."""
 
     def __init__(self, folder: Path, running: ExitStack) -> None:
         self.note: Callable[..., None] = lambda *_, **__: None
@@ -115,7 +115,7 @@ class Receivers:
 
 
 def _start_alertmanager(folder: Path, pager: str, running: ExitStack) -> str:
-    """With the routes that hopsight ships."""
+    """Starts an Alertmanager with the routes that hopsight ships, and returns its URL."""
     program = shutil.which("prometheus-alertmanager") or shutil.which("alertmanager")
     if not program:
         raise SystemExit("audit: Alertmanager is not installed")

@@ -37,7 +37,7 @@ def read_columns(path: Path, names: list[str] | None = None) -> Columns:
 
 
 def key_of(event: dict) -> tuple[str, int, float]:
-    """A ledger that has gone back uses a `seq` again."""
+    """What tells one alert event from all others. A ledger that has gone back uses a `seq` again."""
     return event["switch"], event["seq"], event["at"]
 
 
@@ -129,7 +129,8 @@ class Record:
         return found
 
     def clock_starts(self, at, limit_s: float = LIMIT_S):
-        """A deadline starts afresh after an outage; fewer failed nodes excuse nothing."""
+        """When the deadline for each of those times starts to run. A deadline starts afresh after an outage; fewer
+        failed nodes excuse nothing."""
         return Spans(tuple((start, end) for start, end, _ in self.outages)).clock_starts(at, limit_s)
 
     def when(self, at: float) -> str:

@@ -28,7 +28,7 @@ CHORES = [{"at": 0, "for": MAINTENANCE_ENDS_S, "do": "maintain", "switch": MAINT
 
 
 def draw_at_full_size(seed: int) -> dict:
-    """As many faults and failures in all of Larkfield. A tenth as many of the probes are sampled."""
+    """Draws as many faults and failures in all of Larkfield. A tenth as many of the probes are sampled."""
     drawn = draw(seed, 10 * PODS)
     drawn["fabric"] |= {"spines_per_plane": 48, "borders": 16}
     return drawn | {"cluster": {"probers": 8, "analyzers": 6}, "record": {"sample": 10 * SAMPLE + 1}}
@@ -75,7 +75,7 @@ def looks_like_hosts(fault: dict) -> bool:
 
 
 def _decidable(fault: dict) -> dict:
-    """For a fault whose alert a check waits for."""
+    """The fault, changed so that it does not look like its hosts, since a check waits for its alert."""
     return fault | {"eats_mirror": False} if looks_like_hosts(fault) else fault
 
 

@@ -79,7 +79,8 @@ def _is_within(reading: Reading, start: float, end: float) -> bool:
 
 
 def _alerts_not_shown(record: Record, reading: Reading, alerted: set[str]) -> set[str]:
-    """In a strict record only `faulty` will do, from when any reader had the alert until its all-clear was written."""
+    """The alerted switches that a reading fails to show. In a strict record only `faulty` will do, from when any reader
+    had the alert until its all-clear was written."""
     shown = reading.faulty if record.is_strict and not reading.lacks_ledger else reading.not_healthy
     now, lag_s = reading.asked_at, record.slack(ALERT_LAG_S)
     moments = (now - lag_s, now, now + lag_s)  # between the outer two it may resolve and fire again
@@ -127,8 +128,8 @@ def healthy_though_overdue(record: Record, fault: Fault) -> list[float]:
 
 
 def _is_never_healthy(episode: Episode) -> bool:
-    """A rack with every host off looks just like a ToR that drops all that is bound for them. In one whose hosts
-    all have firewalls, nothing tests the way up from them."""
+    """Whether this episode must keep its switch from reading healthy. A rack with every host off looks just like a ToR
+    that drops all that is bound for them. In one whose hosts all have firewalls, nothing tests the way up from them."""
     spec = episode.spec
     if spec.kind in ("host_off", "host_firewall"):
         return spec.rack is not None and spec.share == 1
@@ -152,7 +153,8 @@ def healthy_is_earned(record: Record) -> Iterator[str]:
 
 
 def healthy_when_quiet(record: Record) -> Iterator[str]:
-    """Calling everything unobserved would pass the checks above, and be of no use."""
+    """Checks that undisturbed switches read healthy. Calling everything unobserved would pass the checks above, and be
+    of no use."""
     capped, downtime = record.scenario.probe_budget is not None, Downtime(record)
     changes = [(at, _unsettled(record, e)) for e in record.of_kind(*CONDITIONS) for at in (e.start, e.end)]
     reach = [(episode, _disturbed(record, episode), _starved(record, episode)) for episode in record.episodes]

@@ -81,7 +81,7 @@ class Outages:
         self.patchy_api = self.no_outcomes | self._at_least(1, "store") | self._at_least(1, "api")
 
     def deadline(self, start: float, allowed_s: float) -> float:
-        """The time allowed begins afresh once the system can alert again."""
+        """When an alert is due. The time allowed begins afresh once the system can alert again."""
         due = start + allowed_s
         for down, up in sorted(self.no_alerts.pairs):
             if down <= due and start <= up + self._recovery_s:

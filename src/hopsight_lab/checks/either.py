@@ -27,7 +27,8 @@ def sound_gear_behind(record: Record, alert: Alert) -> list[Episode[Any]]:
 
 
 def is_group_cut_off(record: Record, alert: Alert) -> bool:
-    """A group's page says that all its switches are unreachable. A fault in just one of them does not make that so."""
+    """Whether all the switches of one of its causes had really stopped. A group's page says that all its switches are
+    unreachable. A fault in just one of them does not make that so."""
     stopped = _places(_lately([*filter(is_total, record.faults), *record.of_kind("switch_off")], alert))
     return alert.either is not None and any({*cause.switches} <= stopped for cause in alert.either.causes)
 
@@ -64,7 +65,8 @@ def _on_each_link(episodes: list[Episode[Any]], switch: str, peers: set[str]) ->
 
 
 def _is_under_top(record: Record, switch: str) -> bool:
-    """Probes for such a switch, when it is off, are dropped at the top: just where they would die if it were dead."""
+    """Whether the switch links to a top one. Probes for such a switch, when it is off, are dropped at the top: just
+    where they would die if it were dead."""
     return bool({*next(iter(record.layout.tiers.values()))}.intersection(record.layout.neighbours(switch)))
 
 

@@ -13,7 +13,7 @@ from hopsight_lab.scenario.schema import OnHosts
 
 
 def false_alerts(record: Record) -> list[Alert]:
-    """The second reading has no times, so there any fault of the drill will do."""
+    """The alerts that no fault explains. The second reading has no times, so there any fault of the drill will do."""
     seen = {alert.key for alert in record.alerts}
     afterwards = [alert for alert in record.final_alerts if alert.is_claim and alert.key not in seen]
     live = [alert for alert in record.claims if not _is_true(record, alert)]
@@ -61,7 +61,7 @@ def no_blind_alerts(record: Record) -> Iterator[str]:
 
 
 def alert_evidence(record: Record) -> Iterator[str]:
-    """What sound gear drops proves nothing, unless it is a full queue."""
+    """Checks each alert's probes against the wire. What sound gear drops proves nothing, unless it is a full queue."""
     telling = record.wire.harmed & ~record.caused_by(*set(CONDITIONS) - {"congestion"})
     for alert in record.claims:
         yield from _borne_out(record, alert, telling)

@@ -20,5 +20,6 @@ def fewest(mean: float) -> float:
 
 
 def most(mean: float, deviations: float = 4) -> float:
-    """The 2 is for small means, where the tail is longer than the deviation says."""
+    """That many standard deviations over a Poisson mean, plus 2. The 2 is for small means, where the tail is longer
+    than the deviation says."""
     return mean + deviations * math.sqrt(mean) + 2

@@ -154,8 +154,8 @@ class _Copies:
         return max(0, 1 - lost - self._record.scenario.noise.mirror_loss)
 
     def lost_at_worst(self) -> float:
-        """Probes beyond the base load may all have been aimed through the lossiest switch of each tier, and may
-        all have been too large for a mirror with a small MTU."""
+        """The largest share of copies that may have been lost. Probes beyond the base load may all have been aimed
+        through the lossiest switch of each tier, and may all have been too large for a mirror with a small MTU."""
         lossy, worst = self._record.of_kind("mirror_loss", "mirror_mtu"), self.lost
         for onset in lossy:
             active = [episode for episode in lossy if episode.start <= onset.start <= episode.end]

@@ -11,8 +11,8 @@ from hopsight_lab.record.record import Alert, Episode, Fault, Record
 
 
 def names(alert: Alert, episode: Episode[Any]) -> bool:
-    """A bad link may be named from its sound end, with the faulty end as the peer. Congestion and a fault may
-    not be taken for each other."""
+    """Whether the alert names this fault. A bad link may be named from its sound end, with the faulty end as the peer.
+    Congestion and a fault may not be taken for each other."""
     if episode.spec.kind == "congestion":
         return alert.kind == "congestion" and alert.switch in episode.switches and episode.spec.rate > QUIET_RATE
     if alert.is_of_group:

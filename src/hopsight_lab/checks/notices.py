@@ -128,8 +128,8 @@ def _plainly_true(record: Record, episode: Episode[Any]) -> set[Notice]:
 
 
 def _cut_off_by(record: Record, episode: Episode[Any]) -> set[str]:
-    """Besides one that is off: a switch whose last uplink it shuts; and what it keeps every loopback from passing, if
-    no host is below that. A link counts as its upper end."""
+    """The switches that an event cuts off, besides one that is off: one whose last uplink it shuts; and what it keeps
+    every loopback from passing, if no host is below that. A link counts as its upper end."""
     layout, spec = record.layout, episode.spec
     stops_all = spec.kind == "link_down" or (episode in record.faults and is_total(episode))
     if not stops_all and not (spec.kind == "decap_limit" and spec.per_second == 0):
@@ -154,7 +154,8 @@ def _where_it_dropped(record: Record, episode: Episode[Any]) -> list[str]:
 
 
 def _twins_that_are_off(record: Record, fault: Fault) -> set[str]:
-    """They share its traffic, and went off as it stopped. Nothing shows which of them is the dead one."""
+    """The switches that share a dead one's traffic, and went off as it stopped. Nothing shows which of them is the dead
+    one."""
     off = record.of_kind("switch_off")
     off_then = {name for other in off if abs(other.start - fault.start) <= TOGETHER_S for name in other.switches}
     return off_then & _twins(record, fault.spec.switch)
@@ -166,7 +167,8 @@ def _twins(record: Record, switch: str) -> set[str]:
 
 
 def _spares_other_ports(record: Record, firewall: Episode[Any]) -> bool:
-    """A rack's firewall is on the NICs under that ToR, and a server may have another elsewhere."""
+    """Whether some host behind a rack's firewall has a port outside it. A rack's firewall is on the NICs under that
+    ToR, and a server may have another elsewhere."""
     racks = ({*record.layout.racks_of(host)} for host in topology_of(record.scenario).hosts)
     return any(firewall.spec.rack in each and len(each) > 1 for each in racks)
 
@@ -176,7 +178,7 @@ def _stops_all_copies(record: Record, episode: Episode[Any]) -> bool:
 
 
 def _stops_all_probes(record: Record, episode: Episode[Any]) -> bool:
-    """With the like events of the same time, it takes everything at every top switch, or at every prober."""
+    """Whether, with the like events of the same time, it takes everything at every top switch or at every prober."""
     stops: list[Episode[Any]] = [it for it in record.faults if is_total(it) and not it.peer and it.spec.chip is None]
     stops = [it for it in stops if it.spec.direction != "across"]
     stops += [it for it in record.of_kind("prober_loss") if it.spec.rate == 1]
@@ -206,7 +208,8 @@ def _owed_for(record: Record, episode: Episode[Any]) -> Iterator[set[Notice]]:
     spec = episode.spec
 
     def is_in_view(*switches: str) -> bool:
-        """In a strict record, an event at one named place is owed its notice whatever else happens there."""
+        """Whether nothing else hides the event at those switches. In a strict record, an event at one named place is
+        owed its notice whatever else happens there."""
         return (record.is_strict and len(episode.switches) == 1) or not _is_obscured(record, {*switches}, episode.start)
 
     if spec.kind == "maintenance":

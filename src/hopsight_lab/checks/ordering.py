@@ -71,8 +71,8 @@ def alerts_fire_once(record: Record) -> Iterator[str]:
 
 
 def _in_order(alerts: list[Alert], reading: str) -> Iterator[str]:
-    """The feed has a cursor, so even an unchanged repeat is out of order. An open alert may fire again only for
-    another kind of fault, link or chip."""
+    """Checks the order of each switch's events. The feed has a cursor, so even an unchanged repeat is out of order. An
+    open alert may fire again only for another kind of fault, link or chip."""
     last: dict[str, tuple[int, str | None]] = defaultdict(lambda: (0, None))
     faults: defaultdict[str, set[tuple]] = defaultdict(set)  # what each switch has fired for since it last resolved
     for alert in alerts:

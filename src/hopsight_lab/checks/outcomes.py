@@ -98,7 +98,8 @@ def _within_promised_shares(record: Record) -> Iterator[str]:
 
 
 def _true(record: Record, said: np.ndarray, marked: bool) -> Iterator[str]:
-    """Host or network rests on a copy or two, so it may err about as often as those go missing."""
+    """Checks the outcomes against the probes' fates. Host or network rests on a copy or two, so it may err about as
+    often as those go missing."""
     wire, noise = record.wire, record.scenario.noise
     group = (wire.marked == marked) & (said != NULL)
     prompt, late = group & (wire.fate == Fate.answered), group & (wire.fate == Fate.late)

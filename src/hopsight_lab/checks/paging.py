@@ -38,7 +38,8 @@ def link_alerted_once(record: Record) -> Iterator[str]:
 
 
 def _far_ends(cause: Episode[Any], switch: str) -> frozenset[str]:
-    """An event on several switches is a fault on each, and they are not each other's far ends."""
+    """The switches at the other end of a fault's links. An event on several switches is a fault on each, and they are
+    not each other's far ends."""
     return (cause.switches if switch == cause.peer else cause.ends - cause.switches) - {switch}
 
 

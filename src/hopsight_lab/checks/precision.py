@@ -133,8 +133,8 @@ def alerts_for(record: Record, fault: Fault, at: float) -> list[Alert]:
 
 
 def wrong_part(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
-    """A link has one chip at each end, and a chip may have a single link. In a strict record the alert may neither
-    hedge, nor give a link for a chip."""
+    """What is wrong with the link or chip that the alert names, if anything. A link has one chip at each end, and a
+    chip may have a single link. In a strict record the alert may neither hedge, nor give a link for a chip."""
     listed = alert.either.causes if alert.either and not record.is_strict else []
     causes = {(cause.kind, *cause.switches) for cause in listed}
     if fault.peer:
@@ -194,7 +194,8 @@ def _outweighs(fault: SwitchFault, other: object) -> bool:
 
 
 def _leaves_out(record: Record, alert: Alert, fault: SwitchFault, is_shared: bool) -> str | None:
-    """An alert that is shared may name the whole switch, or the chip, for a fault on one of its links."""
+    """How the alert fails to cover this fault, if it does. An alert that is shared may name the whole switch, or the
+    chip, for a fault on one of its links."""
     if is_shared and fault.peer and (alert.switch, alert.peer) == (fault.switch, None):
         alert = replace(alert, peer=fault.peer)
     return wrong_part(record, alert, fault) or _wrong_class(record, alert, fault)
@@ -205,8 +206,8 @@ def _wrong_kind(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
 
 
 def _wrong_direction(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
-    """Loss both ways is truly loss on the way down, but `across` says that both were spared. Over a link, packets go
-    the same way whichever end is named."""
+    """What is wrong with the alert's direction, if anything. Loss both ways is truly loss on the way down, but `across`
+    says that both were spared. Over a link, packets go the same way whichever end is named."""
     if fault.peer:
         true = {fault.direction, way_over_link(record.layout, fault)}
     else:
@@ -221,7 +222,8 @@ def _wrong_class(record: Record, alert: Alert, fault: SwitchFault) -> str | None
 
 
 def _wrong_size(record: Record, alert: Alert, fault: SwitchFault) -> str | None:
-    """Corruption spares the resets, which are small and go up."""
+    """What is wrong with the alert's claim about size, if anything. Corruption spares the resets, which are small and
+    go up."""
     spares_resets = fault.kind == "corruption" and fault.direction in ("any", "up")
     spares_small = fault.min_bytes or fault.per_bytes or spares_resets
     return "says that the loss is mainly of large packets" if alert.large_packets and not spares_small else None
@@ -246,7 +248,8 @@ def _chip_of_link(record: Record, alert: Alert) -> int:
 
 
 def _kinds(record: Record, fault: SwitchFault) -> set[str]:
-    """A black hole for every flow drops just the packets that 100% loss does."""
+    """The kinds by which an alert may call this fault. A black hole for every flow drops just the packets that 100%
+    loss does."""
     if record.is_strict or (fault.kind != "loss" and (fault.kind, fault.rate) != ("blackhole", 1)):
         return {fault.kind.removeprefix("switch_")}
     every_class = fault.queue == "any" or set(record.scenario.classes) == {fault.queue}

@@ -7,7 +7,8 @@ from hopsight_lab.scenario.schema import SwitchFault
 
 
 def visited_by_loopbacks(layout: Layout, no_decap: Set[str]) -> set[str]:
-    """A loopback is pinned switch by switch, so each one on its way down must end IP-in-IP too."""
+    """The switches that loopbacks can visit. A loopback is pinned switch by switch, so each one on its way down must
+    end IP-in-IP too."""
     visited: set[str] = set()
     for switch in layout.switches:  # from the top down
         above = [near for near in layout.neighbours(switch) if layout.number[near] < layout.number[switch]]

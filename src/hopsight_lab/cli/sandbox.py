@@ -47,7 +47,7 @@ def on_topology(file: Path) -> Scenario:
 
 @contextmanager
 def running(scenario: Scenario) -> Iterator[Cluster]:
-    """Ready for use. Exits 2 if it does not come up."""
+    """Starts a cluster and its lab, and yields it once it is ready. Exits 2 if it does not come up."""
     find_program("etcd")  # before the minutes that compiling may take
     try:
         with display.waiting("compiling the hot loops; only the first time is slow"):

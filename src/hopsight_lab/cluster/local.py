@@ -70,7 +70,7 @@ def wait_until_ready(
 
 
 def _on_veth(node: str, ports: Mapping[str, object], told: TopologyFile) -> dict[str, object]:
-    """A prober's one interface stands for all of its uplinks."""
+    """A node's settings on veths. A prober's one interface stands for all of its uplinks."""
     kept = {name: port for name, port in ports.items() if name not in ("replies", "gateway", "capture")}
     if "capture" in ports:
         return kept | {"interface": node}
@@ -143,7 +143,8 @@ class Cluster:
         wait_until_ready(self.nodes, self.client, waiting, timeout_s)
 
     def cut(self, node: str) -> None:
-        """Only in a scenario that has a `cut`: otherwise the nodes call each other directly."""
+        """Cuts a node off. That works only in a scenario that has a `cut`: otherwise the nodes call each other
+        directly."""
         self.lab.cut(node)
         self._relay.cut(node)
 

@@ -162,7 +162,7 @@ class _Network:
                 pass
 
     async def _look(self) -> None:
-        """One look serves every call that was waiting when it began."""
+        """Finds out which node made each call. One look serves every call that was waiting when it began."""
         await self._looking.acquire()
         self._next_look = None
         self._questions.send("process groups")

@@ -33,7 +33,8 @@ def draw_scenario(seed: int, failures: int) -> dict[str, Any]:
 
 
 def _failures(chance: random.Random, count: int) -> tuple[list[dict[str, Any]], int]:
-    """A node counts as failed until it has had its time to recover. Also gives the drill's duration."""
+    """Random failures of nodes, and the drill's duration. A node counts as failed until it has had its time to recover.
+    Also gives the drill's duration."""
     nodes = Machines().names()
     sound_at = {node.partition("-")[0]: float(FIRST_AT_S) for node in nodes}
     events = []

@@ -19,7 +19,8 @@ SPAWN = multiprocessing.get_context("spawn")
 
 
 class Churn:
-    """The files are written in another process. A large one would hold up the threads that time the alerts."""
+    """Applies a scenario's changes of topology. The files are written in another process. A large one would hold up the
+    threads that time the alerts."""
 
     def __init__(self, scenario: Scenario) -> None:
         self._files, theirs = multiprocessing.Pipe(duplex=False)

@@ -28,7 +28,8 @@ class Failures:
         self._lock = threading.Lock()
 
     def save_old_disks(self) -> None:
-        """Each node is frozen while its disk is copied, so the copy is one that a crash could have left."""
+        """Copies the disks that will later come back as old ones. Each node is frozen while its disk is copied, so the
+        copy is one that a crash could have left."""
         events = [event for event in self._cluster.scenario.events if isinstance(event, ProcessFailure)]
         self._old_disks.mkdir()
         for node in sorted({node for event in events if event.disk == "old" for node in self._candidates(event)}):

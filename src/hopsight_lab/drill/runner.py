@@ -37,7 +37,8 @@ Progress = Callable[[str, float], None]  # what is going on, and the drill's clo
 
 
 def length_s(scenario: Scenario) -> float:
-    """From second 0 to the end of the first reading. After a late failure, the last outcomes may rightly be slow."""
+    """The time from second 0 to the end of the first reading. After a late failure, the last outcomes may rightly be
+    slow."""
     failures = [event for event in scenario.events if isinstance(event, ProcessFailure)]
     recovered_at = max((failure.ends_at(scenario.duration) + RECOVERY_S for failure in failures), default=0)
     return max(scenario.duration + TAIL_S, recovered_at + OUTCOME_S)
@@ -81,7 +82,8 @@ def run_drill(
 
 
 def _spare_others_files(out: Path, given: str, writes_topology: bool) -> None:
-    """Two of a record's files have the names that people give their own."""
+    """Refuses a folder in which a user's own file would be replaced. Two of a record's files have the names that people
+    give their own."""
     scenario, topology = out / files.SCENARIO, out / files.TOPOLOGY
     for file, is_replaced in ((topology, writes_topology), (scenario, True)):
         if is_replaced and file.exists() and file.read_text() != given:
@@ -195,9 +197,9 @@ def cores_between(before_s: dict[str, float], after_s: dict[str, float], seconds
 
 
 def copies_received(counters_file: Path, started_at: float, ended_at: float) -> int:
-    """Each life of each analyzer counts from 0, and is last heard of shortly before it is killed. Readings are a
-    second apart, in which a follow-up may be a fifth of a small drill's copies, so they are interpolated. Each is
-    dated by its node's clock, since it takes about a second to be shown."""
+    """How many copies the analyzers received in that time. Each life of each analyzer counts from 0, and is last heard
+    of shortly before it is killed. Readings are a second apart, in which a follow-up may be a fifth of a small drill's
+    copies, so they are interpolated. Each is dated by its node's clock, since it takes about a second to be shown."""
     lives: defaultdict[tuple[str, float], list[tuple[float, float]]] = defaultdict(list)
     for row in read_rows(counters_file):
         for name, counters in row["nodes"].items():

@@ -90,7 +90,8 @@ def _work(job: Job, runner: Connection, new_client: Callable[[], Client], folder
 
 
 def _go_on(news: WentBack) -> None:
-    """The record keeps what was lost and what came twice, for the checks to find."""
+    """Lets a reader go on after a hole or a loss of writes. The record keeps what was lost and what came twice, for the
+    checks to find."""
     print(f"a reader was told: {news}", file=sys.stderr)
 
 

@@ -65,7 +65,8 @@ def _write_wire(packed: list[Path], fabric: Fabric, path: Path) -> None:
 
 
 def _write_events(plan: FleetPlan, parts: list[Part], outages: list[Outage], out: Path) -> None:
-    """An event lasts from its start in any share of the lab to its end in all. Outages are added to the scenario."""
+    """Writes the record's events. An event lasts from its start in any share of the lab to its end in all. Outages are
+    added to the scenario."""
     reports = defaultdict(list)
     for report in (report for part in parts for report in part.events):
         reports[report["index"]].append(report)

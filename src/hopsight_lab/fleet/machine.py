@@ -156,7 +156,8 @@ class Machine:
             part.recording = self._lab.write_wire(self._wire)
 
     def _write_part(self) -> None:
-        """Packing takes many seconds at full size, and the timetable must go on meanwhile."""
+        """Packs this machine's part in the background. Packing takes many seconds at full size, and the timetable must
+        go on meanwhile."""
         self._written = self._background.submit(self._pack_up, self._part.model_dump_json(indent=2))
 
     def _pack_up(self, part: str) -> None:

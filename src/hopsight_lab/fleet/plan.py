@@ -68,7 +68,7 @@ class FleetPlan(Strict):
         return self.last_edge_joins_at is not None and address == self.edges[-1]
 
     def write_config(self, folder: Path, address: str) -> Config:
-        """The configuration as that machine knows it. It names a topology in the same folder."""
+        """Writes the configuration as that machine knows it. It names a topology in the same folder."""
         config: dict[str, Any] = {"topology": TOPOLOGY, "secret_file": SECRET, "rings": ".", **self.scenario.settings}
         config["security"] = {"tokens_file": TOKENS, "trusted_network": True}
         config["probing"] = self.scenario.system_probing.model_dump(exclude_defaults=True)

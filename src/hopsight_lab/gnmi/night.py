@@ -67,8 +67,8 @@ class Night:
         return to[-1]
 
     def _draw_faults(self) -> None:
-        """The first ToR stops, and the last is the one that is repaired. On half of the nights the first stops only
-        at the end, since few drains are safe beside it."""
+        """Draws the night's faults. The first ToR stops, and the last is the one that is repaired. On half of the
+        nights the first stops only at the end, since few drains are safe beside it."""
         chance, stopped, tor = self._chance, self._tors[0], self._tors[-1]
         self._stop = self._add([], 20, 24, kind=chance.choice(STOPS), switch=stopped)
         self._stop["at"] = chance.uniform(28, 31) if self._seed // 4 % 2 else self._stop["at"]
@@ -140,7 +140,8 @@ class Night:
         self._said.setdefault(key, Statement(self._seed, at, what, about, text, why))
 
     def _of_page(self, page: Page, at: float) -> Iterator[tuple[str, str, str | None]]:
-        """A switch that is cut off and whose own feed has stopped cannot be told from one that is off."""
+        """Checks what a page says against the truth. A switch that is cut off and whose own feed has stopped cannot be
+        told from one that is off."""
         fired_at, stop = page.alert.raised.at - ZERO, self._stop
         truth = stop["kind"] if maybe_off(page.alert.claim) == [stop["switch"]] and stop["at"] <= fired_at else "sound"
         has_waited = at > fired_at + WAIT_S and not fired_at < self._restart_at <= at < self._restart_at + START_S
@@ -162,7 +163,8 @@ class Night:
                 yield "member", reading, self._against_member(named[1], int(named[2]), at)
 
     def _against_member(self, switch: str, port: int, at: float) -> str | None:
-        """A switch that was frozen tells of its errors only afterwards."""
+        """Why that bundle's member should not have been named, if it should not. A switch that was frozen tells of its
+        errors only afterwards."""
         frozen = (
             it for it in _ever(self.troubles, at - COUNTED_S, at) if (it["kind"], it["switch"]) == ("frozen", switch)
         )

@@ -29,7 +29,8 @@ def router_commands(described: TopologyFile, switch: Switch, announced: Iterable
 
 
 def _configuration(described: TopologyFile, switch: Switch, announced: Iterable[str]) -> str:
-    """Each ToR has an AS of its own, and each tier above shares one, so that no route goes down and up again."""
+    """FRR's configuration for a switch. Each ToR has an AS of its own, and each tier above shares one, so that no route
+    goes down and up again."""
     names = [other.name for other in described.switches]
     alike = [other.name for other in described.switches if other.tier == switch.tier != "tor"] or [switch.name]
     peers = [peer for peer in switch.ports if peer in names]

@@ -48,7 +48,7 @@ def linux_topology(family: int = 4) -> TopologyFile:
 
 
 def _configuration(described: TopologyFile) -> dict[str, Any]:
-    """The loopback is the lab's own, so every port is free."""
+    """hopsight's configuration for the Clos. The loopback is the lab's own, so every port is free."""
     ports, tops = count(7000), [switch.name for switch in described.switches if PROBER in switch.ports]
 
     def node(*services: str, **more: object) -> dict[str, object]:

@@ -59,7 +59,8 @@ def run_trial(site: LinuxSite, say: Callable[[str], None]) -> Result:
 
 
 def _wait_until_healthy(client: Client) -> None:
-    """The promise is for covered switches. An alert ends the wait too, and the result then shows it."""
+    """Waits until every switch reads healthy. The promise is for covered switches. An alert ends the wait too, and the
+    result then shows it."""
     deadline = time.monotonic() + HEALTHY_WITHIN_S
     while (coverage := client.coverage()).healthy < coverage.switches and not coverage.faulty:
         if time.monotonic() > deadline:

@@ -32,7 +32,8 @@ class Step(NamedTuple):
 
 
 def steps_of(scenario: Scenario) -> list[Step]:
-    """No switch that an event names, or whose host it names, is ever removed, or loses a link or a host."""
+    """The scenario's changes of topology. No switch that an event names, or whose host it names, is ever removed, or
+    loses a link or a host."""
     if not (churn := scenario.topology_churn):
         return []
     told, chance = topology_as_told(scenario), random.Random(f"churn {scenario.seed}")
@@ -76,7 +77,7 @@ def _series(
 
 
 def edited(told: TopologyFile, edits: tuple[Edit, ...]) -> TopologyFile:
-    """A switch that no edit touches stays the same object."""
+    """The topology with those edits. A switch that no edit touches stays the same object."""
     gone, ends = {edit.gone for edit in edits}, {name for edit in edits for name in edit.unlinked + edit.linked}
     switches, unwired = list[Switch](), set[str]()
     for switch in told.switches:

@@ -78,7 +78,7 @@ def mac_of(address: int) -> int:
 
 
 def address_of(shape: Shape, name: str, number: int) -> str:
-    """In the families of that switch, host or prober. Its IPv6 address is made of its IPv4 one."""
+    """The address of a switch, host or prober, in its families. Its IPv6 address is made of its IPv4 one."""
     ipv4, families = socket.inet_ntoa(number.to_bytes(4)), shape.families_of(name)
     if 6 not in families:
         return ipv4
@@ -109,7 +109,7 @@ def _mirror(shape: Shape, tier: str) -> Mirror:
 
 
 def _deal_chips(ports: list[str], chips: int) -> list[int]:
-    """Leaf-facing ports go to the chips in turn, and so do border-facing ones."""
+    """Each port's line chip. Leaf-facing ports go to the chips in turn, and so do border-facing ones."""
     dealt, found = {True: 0, False: 0}, []
     for peer in ports:
         side = peer.startswith("leaf")

@@ -38,7 +38,7 @@ class Recording:
 
 @dataclass(frozen=True)
 class Counters:
-    """Since the lab started. All from `overflows` on are the lab's own trouble, and 0 in a sound run."""
+    """The lab's counts since it started. All from `overflows` on are the lab's own trouble, and 0 in a sound run."""
 
     probes_sent: int
     copies_sent: int

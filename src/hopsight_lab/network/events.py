@@ -38,7 +38,7 @@ class _Footprint:
 
 
 class Events:
-    """Only one process may begin and end events. The workers see them at once."""
+    """Begins and ends events. Only one process may begin and end events. The workers see them at once."""
 
     def __init__(self, scenario: Scenario, fabric: Fabric, workers: list[t.Tables]) -> None:
         self.active: dict[int, LabEvent] = {}
@@ -109,7 +109,8 @@ class Events:
         self._refresh(index, self._footprints[index], 1)
 
     def _take_slots(self, index: int, nodes: np.ndarray) -> np.ndarray:
-        """The slot is filled before its bit is set, so a worker never reads half of the change."""
+        """Puts an event into a free slot of each node. The slot is filled before its bit is set, so a worker never
+        reads half of the change."""
         taken = self._tables.nodes["events"][nodes].astype(np.int64)
         slots = np.log2(~taken & (taken + 1)).astype(np.int64)
         if (slots >= t.EVENTS_PER_NODE).any():

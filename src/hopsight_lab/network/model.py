@@ -34,7 +34,7 @@ class Unwritten:
         self._network, self._copies, self.trains = network, copies, trains
 
     def write(self) -> Packets:
-        """Once. They are valid until others are written."""
+        """Writes the packets, once. They are valid until others are written."""
         copies, self._copies = self._copies, NO_COPIES
         return self._network.write_copies(copies, self.trains, True)
 
@@ -154,7 +154,7 @@ class Network:
         return bool(self._is_cut[self._number[node]])
 
     def counters(self, overflows: int = 0) -> Counters:
-        """Only the owner of the sockets knows their `overflows`."""
+        """The lab's counters. Only the owner of the sockets knows their `overflows`."""
         tallies = np.concatenate([worker.tally for worker in self._workers])
         totals = {name: tallies[name].sum().item() for name in Counters.__annotations__ if name != "overflows"}
         return Counters(**totals | {"overflows": overflows, "worst_wait_ms": tallies["worst_wait_ms"].max().item()})
@@ -172,7 +172,7 @@ def _peek(packets: Packets, train: int, number: int) -> bytes:
 
 
 def _copy_of(records: np.ndarray) -> np.ndarray:
-    """As bytes, which NumPy copies many times faster than records."""
+    """Copies records as bytes, which NumPy does many times faster."""
     return np.frombuffer(records.view(np.uint8).copy(), records.dtype)
 
 

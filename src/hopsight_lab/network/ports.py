@@ -68,7 +68,7 @@ class UdpGateway:
         return packets
 
     def give_back(self) -> None:
-        """The kernel has made a copy."""
+        """Does nothing, since the kernel has made a copy."""
 
 
 class UdpPorts:

@@ -76,7 +76,8 @@ class Targets:
         return self._shape.members(switch, peer)
 
     def node_named(self, name: str, switch: str | None = None) -> int:
-        """A host stands for the link to its first NIC, on that switch if it has one there."""
+        """The number of a switch, prober or host. A host stands for the link to its first NIC, on that switch if it has
+        one there."""
         fabric = self._fabric
         if name in fabric.prober_names:
             return len(fabric) + len(fabric.nic_host) + fabric.prober_names.index(name)
@@ -127,7 +128,7 @@ class Targets:
         return self._link_rows(*np.array(sorted(paused)).T)
 
     def _shut(self, event: LinkDown | SwitchOff, switch: int) -> np.ndarray:
-        """Both ends of each link, though only a switch has rows."""
+        """The rows of both ends of each link that is shut, though only a switch has rows."""
         if isinstance(event, LinkDown):
             peers = np.array([self._fabric.number[event.peer]])
         else:
@@ -138,7 +139,7 @@ class Targets:
 
 
 def distinct(numbers: np.ndarray) -> np.ndarray:
-    """As np.unique, which is slow enough on a fleet's hosts to make the next event late."""
+    """What np.unique gives, which is slow enough on a fleet's hosts to make the next event late."""
     return np.flatnonzero(np.bincount(numbers))
 
 

@@ -55,7 +55,7 @@ class VethPorts:
         uplinks.warm_up()
 
     def senders(self, worker: int) -> dict[str, Send]:
-        """A worker stays among the far ends."""
+        """The worker's senders, one for each node. A worker stays among the far ends."""
         namespaces.enter(namespaces.NAMES / FAR_ENDS)
         return {name: partial(_send, uplinks.UplinkSender([uplinks.Uplink(name, 0, NOBODY)])) for name in self._nodes}
 
@@ -64,7 +64,8 @@ class VethPorts:
 
 
 def _send(sender: uplinks.UplinkSender, packets: Packets) -> None:
-    """A veth drops what it has no room for at once, where a switch would queue it. So that is sent again."""
+    """Sends the packets. A veth drops what it has no room for at once, where a switch would queue it. So that is sent
+    again."""
     for _ in range(TRIES):
         if not isinstance(taken := sender.send(packets), Refused):
             return

@@ -42,7 +42,8 @@ NOT_LISTED = t.Listed(
 
 
 def zeros(count: int, dtype: npt.DTypeLike, shared: bool = False) -> np.ndarray:
-    """Pages are made as they are touched. Processes forked later see each other's writes if it is `shared`."""
+    """An array of zeros in memory of its own. Pages are made as they are touched. Processes forked later see each
+    other's writes if it is `shared`."""
     flags = mmap.MAP_SHARED if shared else mmap.MAP_PRIVATE
     memory = mmap.mmap(-1, count * np.dtype(dtype).itemsize, flags)
     with contextlib.suppress(OSError):  # a kernel may have no huge pages
@@ -266,7 +267,7 @@ def _links(fabric: Fabric, nodes: np.ndarray, listed: t.Listed) -> np.ndarray:
 
 @functools.cache
 def _delays(median_ms: float, tail_ms: float) -> np.ndarray:
-    """Log-normal, as a table. Its last quantile is cut up again, so that the far tail is there too."""
+    """A table of log-normal delays. Its last quantile is cut up again, so that the far tail is there too."""
     if not median_ms:
         return np.zeros(2 * QUANTILES, np.float32)
     normal, middles = NormalDist(), (np.arange(QUANTILES) + 0.5) / QUANTILES
@@ -276,7 +277,7 @@ def _delays(median_ms: float, tail_ms: float) -> np.ndarray:
 
 
 def _hosts(busy_share: float, fabric: Fabric, origin: float, chance: np.random.Generator) -> np.ndarray:
-    """The NICs of one host get the same dice, and so the same stalls."""
+    """The table of hosts. The NICs of one host get the same dice, and so the same stalls."""
     hosts = np.zeros(len(fabric.nic_host), t.HOST)
     if not busy_share:
         hosts["busy_from"] = hosts["busy_until"] = math.inf

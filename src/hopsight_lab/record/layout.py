@@ -8,7 +8,7 @@ from hopsight_lab.scenario.schema import Event, Shape
 
 
 def tier_of(switch: str) -> str:
-    """In a generated Clos, like `rack_of`. A Layout answers for any fabric."""
+    """A switch's tier in a generated Clos, like `rack_of`. A Layout answers for any fabric."""
     return Shape.tier_of(switch)
 
 
@@ -36,7 +36,7 @@ class Layout:
         self._at_or_below: dict[frozenset[str], frozenset[str]] = {}  # the spines of a plane share one answer
 
     def neighbours(self, switch: str) -> list[str]:
-        """In the levels above and below it."""
+        """A switch's neighbours in the levels above and below it."""
         return [near for near in self._shape.linked(switch) if not self.are_side_by_side(switch, near)]
 
     def partners_of(self, tor: str) -> list[str]:
@@ -44,7 +44,7 @@ class Layout:
         return [*self._partners.get(tor, ())]
 
     def are_side_by_side(self, switch: str, other: str | None) -> bool:
-        """Of two that have a link: whether it is within one level."""
+        """Whether the link between the two is within one level."""
         return other in self._levels and self._levels[other] == self._levels[switch]
 
     def around(self, switches: Iterable[str]) -> frozenset[str]:
@@ -52,7 +52,7 @@ class Layout:
         return frozenset(near for switch in switches for near in (switch, *self.neighbours(switch)))
 
     def sides(self, switch: str) -> list[frozenset[str]]:
-        """Its neighbours, tier by tier."""
+        """A switch's neighbours, tier by tier."""
         near = self.neighbours(switch)
         return [
             frozenset(n for n in near if self.tier_of(n) == tier) for tier in dict.fromkeys(map(self.tier_of, near))

@@ -45,7 +45,7 @@ class Leg(IntEnum):
 
 
 class Run(BaseModel):
-    """run.json. These two times alone are Unix seconds."""
+    """The contents of run.json. These two times alone are Unix seconds."""
 
     started_at: float
     ended_at: float
@@ -200,11 +200,11 @@ class Episode(Generic[Spec]):
 
     @property
     def ends(self) -> frozenset[str]:
-        """Its switches, and the far end of its link."""
+        """The event's switches, and the far end of its link."""
         return self.switches | {self.peer} if self.peer else self.switches
 
     def __str__(self) -> str:
-        """With its fields as a scenario has them, so that a problem can be read without the file."""
+        """The event with its fields as a scenario has them, so that a problem can be read without the file."""
         fields = self.spec.model_dump(mode="json", exclude_unset=True)
         return f"event {self.index} {yaml.dump(fields, default_flow_style=True, sort_keys=False, width=999).strip()}"
 
@@ -260,7 +260,7 @@ class Record:
 
     @cached_property
     def outcome_delay_s(self) -> np.ndarray:
-        """For each row of the wire; NaN if it has no outcome."""
+        """The wait for the outcome of each row of the wire; NaN if it has none."""
         return self._from_feed(self.outcomes.seen_at, np.nan) - self.wire.sent_at
 
     def _from_feed(self, column: np.ndarray, missing: float) -> np.ndarray:

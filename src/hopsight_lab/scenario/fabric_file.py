@@ -45,7 +45,7 @@ class FabricFile(Strict):
 
     @cached_property
     def _part(self) -> Watchable:
-        """The lab has only what probes can reach."""
+        """The part of the topology that probes can reach, which is all that the lab has."""
         return watchable(self.topology)
 
     @cached_property

@@ -97,7 +97,7 @@ class Shape(Strict):
         return (self.levels, self.parallel_links) == (4, 1) and 4 in self.families and not self.ipv6_only
 
     def families_of(self, name: str) -> Sequence[int]:
-        """Of a switch, a host or a prober."""
+        """The address families of a switch, a host or a prober."""
         for family, globs in ((4, self.ipv4_only), (6, self.ipv6_only)):
             if globs and any(fnmatch.fnmatchcase(name, glob) for glob in globs):
                 return [family]
@@ -129,7 +129,7 @@ class Shape(Strict):
 
     @staticmethod
     def tier_of(name: str) -> str:
-        """Of a switch; or `host` or `prober`."""
+        """A switch's tier; or `host` or `prober`."""
         return name.partition("-")[0]
 
     @staticmethod
@@ -141,7 +141,7 @@ class Shape(Strict):
         return self.hosts_per_tor[0] * self.nics_per_host
 
     def egress_copies(self, tier: str) -> int:
-        """Of a probe to a host and its reply."""
+        """The egress copies of a probe to a host and its reply, at a switch of that tier."""
         return {"border": 1, "spine": 2, "leaf": 0, "tor": 1}[tier] * self.mirror_egress
 
     def members(self, switch: str, peer: str) -> int:
@@ -391,7 +391,7 @@ class Scenario(Strict):
     @field_validator("fabric", mode="before")
     @classmethod
     def _shape_or_file(cls, fabric: object, info: ValidationInfo) -> object:
-        """So that a mistake is told in terms of the one that was meant."""
+        """Picks the kind of fabric first, so that a mistake is told in terms of the one that was meant."""
         if isinstance(fabric, dict) and fabric.keys() & FabricFile.model_fields:
             given = FabricFile.model_validate(fabric)
             return FabricFile(file=((info.context or Path()) / given.file).absolute()) if given.file else given
@@ -431,7 +431,7 @@ class Scenario(Strict):
         return self
 
     def as_yaml(self) -> str:
-        """With only the fields that were given, and each event on one line."""
+        """The scenario with only the fields that were given, and each event on one line."""
         fields = self.model_dump(mode="json", exclude_unset=True)
         events = fields.pop("events", [])
         lines = (

@@ -54,7 +54,7 @@ class Departures:
 
 
 def _merged(old: np.ndarray, new: np.ndarray, order: np.ndarray) -> np.ndarray:
-    """As bytes, which NumPy joins many times faster than records."""
+    """Merges records as bytes, which NumPy does many times faster."""
     return np.concatenate([old.view(np.uint8), new.view(np.uint8)]).view(old.dtype).take(order)
 
 

@@ -64,7 +64,7 @@ HOST_PORT, LINK = "host port", "link"
 
 
 class Sort(StrEnum):
-    """Of a problem, the worst first. Every sort fails a run."""
+    """The sorts of problem, the worst first. Every sort fails a run."""
 
     false = "false"
     unended = "unended"
@@ -143,7 +143,7 @@ def findings_of(record: Record, checks: list[Check] = CHECKS) -> Findings:
 
 
 def nothing_found(scenario: Scenario, problem: Problem) -> Findings:
-    """For a run that crashed or did not end. Leaving its due faults out would flatter the figures."""
+    """The findings of a run that crashed or did not end. Leaving its due faults out would flatter the figures."""
     timings = [
         Timing(
             event=str(Episode(index, fault, fault.at, fault.ends_at(scenario.duration), frozenset())),

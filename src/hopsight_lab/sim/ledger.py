@@ -117,7 +117,7 @@ class MemoryLedger:
         return []
 
     def _later_term(self, owner: Owner | None) -> int:
-        """That of the cell's owner, if it is not this one; or 0."""
+        """The term of the cell's owner, if that is not this one; or 0."""
         latest = owner and max(owner, self._owners.get(owner.cell, owner))
         return latest.term if latest and latest != owner else 0
 
@@ -135,7 +135,7 @@ class MemoryLedger:
         return Publication(revision, None)
 
     def read_memories(self) -> list[Memory]:
-        """Only a loss of writes leaves a record without a view."""
+        """The cells' records. Only a loss of writes leaves one without a view."""
         records = ((record, self._view_of(cell) is None) for cell, record in self._memories.items() if record)
         return [memory for record, is_outdated in records if (memory := Memory.decode(record, is_outdated))]
 

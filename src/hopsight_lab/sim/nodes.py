@@ -158,7 +158,8 @@ class SimulatedLedgerClient:
             self._begin()
 
     def keep_in_touch(self, _: object = None) -> None:
-        """A real node lists the cluster's members now and then, and so knows if it can reach the ledger."""
+        """Asks the ledger for its members from time to time. A real node lists the cluster's members now and then, and
+        so knows if it can reach the ledger."""
         again = partial(self.ask, "members", then=self.keep_in_touch)
         self._agenda.at(self._agenda.now + MEMBERS_S, partial(self._node.when_running, again))
 

@@ -8,7 +8,7 @@ from hopsight_lab.record.record import SeenOutcomes
 
 
 def outcomes_of(seals: list[tuple[float, Seal]], sample: int) -> SeenOutcomes:
-    """Each outcome is seen at the moment of its seal."""
+    """The outcomes in those seals. Each outcome is seen at the moment of its seal."""
     parts = [(np.empty(0, np.uint64), np.empty(0, np.int8), np.empty(0))]
     for at, seal in seals:
         table = Selection(sample=sample).table([seal])

@@ -60,7 +60,8 @@ def in_parallel(
 
 
 def _work(work: Callable[[Job], object], job: Job, cpu_limit_s: int | None, pipe: Connection) -> None:
-    """The kernel keeps the limit, since no handler of a signal runs while compiled code does."""
+    """Runs one job under its limit of CPU time. The kernel keeps the limit, since no handler of a signal runs while
+    compiled code does."""
     if cpu_limit_s:
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         resource.setrlimit(resource.RLIMIT_CPU, (cpu_limit_s, resource.getrlimit(resource.RLIMIT_CPU)[1]))

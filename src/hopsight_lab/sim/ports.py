@@ -37,7 +37,7 @@ class Ports:
         self._emptied_at = 0.0
 
     def receive(self, node: str) -> Packets | None:
-        """It is valid until the next call."""
+        """The node's next packets, which are valid until the next call."""
         self.take_in()
         return written(self._waiting[node].popleft()) if self._waiting[node] else None
 

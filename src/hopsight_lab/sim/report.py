@@ -18,7 +18,7 @@ def save(results: list[Findings], path: Path) -> None:
 
 
 def load(paths: Iterable[Path]) -> list[Findings]:
-    """A scenario that is in several files counts once."""
+    """Reads saved campaigns. A scenario that is in several files counts once."""
     results: dict[str, Findings] = {}
     for path in paths:
         try:

@@ -128,7 +128,8 @@ class Simulation:
         return tick
 
     def change_topology(self, at: float, *edits: Edit) -> None:
-        """From then on the system's topology has these edits, and no others. The scenario needs a `topology_churn`."""
+        """Gives the system's topology these edits, and no others, from second `at`. The scenario needs a
+        `topology_churn`."""
         told = topology_as_told(self.scenario)
         self._agenda.at(ZERO + at, lambda: self._topologies.apply(build_fabric(edited(told, edits))))
 

@@ -31,7 +31,8 @@ class Clients:
             thread.join()
 
     def note_what_no_disk_holds(self) -> None:
-        """Every store that has a copy at this moment had it before, or will go on having it."""
+        """Notes the confirmed writes that are on no disk any more. Every store that has a copy at this moment had it
+        before, or will go on having it."""
         confirmed = self._confirmed()
         self.beyond_saving |= confirmed - self._cluster.on_any_disk(ANY_KEY)
 

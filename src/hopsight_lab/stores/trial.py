@@ -69,7 +69,7 @@ def _until(condition: Callable[[], object], what: str) -> None:
 
 
 def _patiently(read: Callable[[], Answer]) -> Answer:
-    """A read that meets an election says nothing of what the stores hold."""
+    """Retries a read for a while. A read that meets an election says nothing of what the stores hold."""
     give_up_at = time.monotonic() + RESUME_S
     while time.monotonic() < give_up_at:
         with contextlib.suppress(CallFailed, LedgerUnavailable):
@@ -132,7 +132,8 @@ class _Trial:
                 threading.Thread(target=self._hear, args=(self._listener.accept()[0],), daemon=True).start()
 
     def _hear(self, line: socket.socket) -> None:
-        """The guard goes on when the line is closed."""
+        """Hears that a guard has reached a chosen moment, and strikes if a blow is due. The guard goes on when the line
+        is closed."""
         with line:
             name, _, moment = line.recv(100).decode().partition(" ")
             with self._lock:

@@ -113,7 +113,7 @@ def _apply(variant: str, scenario: Scenario, random: Random) -> None:
 
 
 def _apart(faults: list[SwitchFault], duration: float) -> list[SwitchFault]:
-    """The shortest first, so that the most fit."""
+    """As many faults as do not overlap in time, taking the shortest first."""
     kept: list[SwitchFault] = []
     for fault in sorted(faults, key=lambda fault: fault.lasts or duration):
         if all(max(fault.at, k.at) > min(fault.ends_at(duration), k.ends_at(duration)) + APART_S for k in kept):

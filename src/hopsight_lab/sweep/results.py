@@ -35,7 +35,7 @@ UNDER_WAY = Problem("run_ends", "it was still running when the sweep was stopped
 
 
 def simulate(job: Job) -> Result:
-    """A crash is one more finding, so that it does not cost the other runs."""
+    """Runs one job. A crash is one more finding, so that it does not cost the other runs."""
     began, scenario = time.process_time(), scenario_of(job)
     try:
         with every_fleet_is_large() if job.is_as_large_fleet else nullcontext():
@@ -52,8 +52,9 @@ def unfinished(job: Job, problem: Problem) -> Result:
 
 
 def run(jobs: list[Job], out: Path, cpu_limit_s: int) -> None:
-    """The longest first, so that no core is left with a long one at the end. A run is written down as a failure when
-    it starts, and again when it ends: a sweep that is cut short would otherwise leave out just its slowest runs."""
+    """Runs the jobs, the longest first, so that no core is left with a long one at the end. A run is written down as a
+    failure when it starts, and again when it ends: a sweep that is cut short would otherwise leave out just its slowest
+    runs."""
     structlog.configure(logger_factory=structlog.ReturnLoggerFactory())  # the nodes' logs would bury the report
     out.parent.mkdir(parents=True, exist_ok=True)
     with out.open("wb", buffering=0) as file:
@@ -69,7 +70,7 @@ def run(jobs: list[Job], out: Path, cpu_limit_s: int) -> None:
 
 
 def load(paths: Iterable[Path]) -> list[Result]:
-    """A job and seed that is in several files counts once."""
+    """Reads sweeps' results. A job and seed that is in several files counts once."""
     results: dict[Job, Result] = {}
     for path in paths:
         try:

@@ -18,7 +18,7 @@ SPRAYS_WITHOUT_LOOPBACKS = TOR | {"kind": "decap_limit", "per_second": 0}, TOR |
 
 
 def healthy_share(monkeypatch: pytest.MonkeyPatch, *events: dict) -> float:
-    """Of the views in the last 8 s."""
+    """The share of the views in the last 8 s in which the rest of the ToR is healthy."""
     report, own = Surveyor.report, []
 
     def noting(surveyor: Surveyor, *arguments):
@@ -38,7 +38,9 @@ def test_the_rest_is_healthy_if_nothing_else_is_wrong(monkeypatch: pytest.Monkey
 
 
 @pytest.mark.parametrize("rate", [0.02, 0.005])
-def test_it_never_is_while_an_uplink_loses_what_no_alert_can_name(monkeypatch: pytest.MonkeyPatch, rate: float) -> None:
+def test_the_rest_of_a_tor_is_never_healthy_while_an_uplink_loses_what_no_alert_can_name(
+    monkeypatch: pytest.MonkeyPatch, rate: float
+) -> None:
     assert healthy_share(monkeypatch, *SPRAYS_WITHOUT_LOOPBACKS, UPLINK | {"rate": rate}) == 0
 
 

@@ -81,7 +81,7 @@ def test_full_queues_neither_hide_a_black_hole_nor_hold_its_alert_open(lasts: di
 
 
 def test_a_loud_link_is_listed_beside_an_earlier_black_hole_and_pages() -> None:
-    """Its far end then dies, so that the black hole would take many seconds to prove again."""
+    """The link's far end then dies, so that the black hole would take many seconds to prove again."""
     black_hole = {"at": 0, "kind": "blackhole", "switch": TOR, "rate": 0.01, "direction": "down", "stage": "egress"}
     link = {"at": 6, "kind": "loss", "switch": TOR, "peer": "leaf-0-0", "rate": 0.3, "direction": "down"}
     run = simulation(83300001, 12, black_hole, link, {"at": 8.5, "kind": "switch_down", "switch": "leaf-0-0"})
@@ -102,7 +102,7 @@ def test_a_leafs_other_uplink_is_listed_though_loopbacks_go_round_the_first() ->
 
 
 def test_a_third_link_is_not_listed_for_probes_that_came_in_by_the_second() -> None:
-    """Those that were to leave by the first bad link are not weighed, so the rest were all bound for one other."""
+    """The probes that were to leave by the first bad link are not weighed, so the rest were all bound for one other."""
     first = {"at": 0, "kind": "loss", "switch": "spine-0-0", "peer": "border-0", "rate": 0.01}
     fabric = FABRIC | {"pods": 2, "spines_per_plane": 2, "hosts_per_tor": 6}
     fields = {"seed": 83300111, "duration": 16, "fabric": fabric, "cluster": {"analyzers": 1}}

@@ -18,7 +18,7 @@ MOST_ABOVE = 16  # chosen: with more switches above a pod, those that link to th
 def link_states(
     wiring: Wiring, picture: Picture, alerts: AlertState, works: Iterable[Work], queues: Iterable[StandingQueue | Pause]
 ) -> dict[Place, str]:
-    """Of the links about which anything is known. Each line overrides those before it."""
+    """The state of each link about which anything is known. Each line overrides those before it."""
     states = {Place(work.switch, work.peer): "maintenance" for work in works if work.peer}
     states |= {wiring.place(queue.switch, queue.peer): "queue" for queue in queues}
     states |= {Place(notice.switch, host): "notice" for notice in picture.notices for host in notice.ports.values()}
@@ -29,7 +29,7 @@ def link_states(
 
 
 def map_of(wiring: Wiring, pod: str, states: dict[Place, str]) -> MapView:
-    """Without a pod, of the whole fabric."""
+    """The map of a pod, or without one of the whole fabric."""
     fabric = wiring.fabric
     is_inside = np.array([pod in ("", own) for own in fabric.pods])
     if not is_inside.any() or (not pod and len(fabric) > MOST_DRAWN):

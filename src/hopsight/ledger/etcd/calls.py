@@ -82,7 +82,7 @@ class Member:
         return _reply_type(request).FromString(reply)
 
     def stream(self, method: str, request: Message, timeout_s: float) -> Iterator[Message]:
-        """For a method that answers with many messages."""
+        """Calls a method that answers with many messages."""
         with contextlib.closing(Connection(self.address, self.tls)) as connection:
             for reply in connection.replies(f"/etcdserverpb.{method}", request.SerializeToString(), timeout_s):
                 yield _reply_type(request).FromString(reply)
@@ -119,7 +119,7 @@ class Member:
                     self._give_up(shared)
 
     def _give_up(self, shared: _Shared | None) -> None:
-        """The last call that is in progress on it closes it."""
+        """Stops using a connection, which the last call that is in progress on it closes."""
         if shared is self._shared:
             self._shared = None
         if shared and not shared.calls:
@@ -148,7 +148,7 @@ class _Try:
         self._outcomes.put(self)
 
     def await_any(self, wait_s: float) -> "_Try | None":
-        """This try, or an earlier one that has been answered. None if `wait_s` after its start there is neither."""
+        """Waits for this try, or an earlier one that is answered. None if `wait_s` after its start there is neither."""
         with contextlib.suppress(queue.Empty):
             while True:
                 ended = self._outcomes.get(timeout=max(0.0, self._began_at + wait_s - time.monotonic()))
@@ -158,7 +158,8 @@ class _Try:
 
 
 class Etcd:
-    """Thread-safe. A request may be sent more than once, and arrive late, so each must be harmless to repeat."""
+    """A client of all the members. Thread-safe. A request may be sent twice or arrive late, so each must be harmless to
+    repeat."""
 
     def __init__(self, addresses: Sequence[str], tls: Credentials) -> None:
         self.members = [Member(address, tls) for address in addresses]
@@ -167,7 +168,8 @@ class Etcd:
         self._is_slow = False  # the last answer took longer than a first try waits
 
     def call(self, method: str, request: Message) -> Message:
-        """Once a try has gone unanswered, each runs in a thread and may still answer after the next has been sent."""
+        """Calls the members in turn until one answers. Once a try has gone unanswered, each runs in a thread and may
+        still answer after the next has been sent."""
         give_up_at, index, timeouts, problem = time.monotonic() + GIVE_UP_S, self._preferred, 0, ""
         outcomes = queue.SimpleQueue[_Try]()
         while (left_s := give_up_at - time.monotonic()) > 0:
@@ -211,7 +213,8 @@ class Etcd:
         return rpc.RequestOp(request_put=rpc.PutRequest(key=LEASED_KEY, lease=lease))
 
     def txn(self, when: Sequence[Message], then: Sequence[Message], otherwise: Sequence[Message] = ()) -> Message:
-        """It also reads the generation, so that every client is a witness to what was confirmed: see `rollback`."""
+        """Runs a transaction. It also reads the generation, so that every client witnesses what was confirmed: see
+        `rollback`."""
         also = through_the_log(), get(GENERATION_KEY)
         reply = self._sound_reply(rpc.TxnRequest(compare=when, success=[*then, *also], failure=[*otherwise, *also]))
         generation = b"".join(stored.value for stored in reply.responses[-1].response_range.kvs)
@@ -221,7 +224,7 @@ class Etcd:
         return reply
 
     def _sound_reply(self, request: Message) -> Message:
-        """From the next store, if one gives a value that fails its checksum."""
+        """Sends a transaction, and asks the next store if one gives a value that fails its checksum."""
         for _ in self.members:
             reply = self.call("KV/Txn", request)
             checked = (stored for stored in found(reply) if stored and stored[0].key.startswith(CHECKED))
@@ -253,7 +256,7 @@ class Etcd:
 
 
 def with_checksum(value: bytes) -> bytes:
-    """It sorts as the value does, among values of one length."""
+    """The value with a checksum after it, so that it sorts as before among values of one length."""
     return b"%b#%08x" % (value, zlib.crc32(value))
 
 
@@ -304,7 +307,7 @@ def through_the_log() -> Message:
 
 
 def written(key: bytes, times: int) -> Message:
-    """True if the key was put just so many times since it was created; 0 if it does not exist."""
+    """A condition that the key was put just so many times since it was created; 0 if it does not exist."""
     return rpc.Compare(key=key, target=rpc.Compare.VERSION, result=rpc.Compare.EQUAL, version=times)
 
 
@@ -317,17 +320,17 @@ def unchanged_since(key: bytes, revision: int) -> Message:
 
 
 def holds(key: bytes, value: bytes) -> Message:
-    """False if the key does not exist."""
+    """A condition that the key exists and has that value."""
     return rpc.Compare(key=key, target=rpc.Compare.VALUE, result=rpc.Compare.EQUAL, value=value)
 
 
 def holds_less_than(key: bytes, value: bytes) -> Message:
-    """False if the key does not exist."""
+    """A condition that the key exists and has a lower value."""
     return rpc.Compare(key=key, target=rpc.Compare.VALUE, result=rpc.Compare.LESS, value=value)
 
 
 def holds_more_than(key: bytes, value: bytes) -> Message:
-    """False if the key does not exist."""
+    """A condition that the key exists and has a higher value."""
     return rpc.Compare(key=key, target=rpc.Compare.VALUE, result=rpc.Compare.GREATER, value=value)
 
 

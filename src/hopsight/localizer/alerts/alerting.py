@@ -86,8 +86,8 @@ class Alerting:
         return [number[name] for name in self._writer.open_switches() if name in number]
 
     def unnamed_far_ends(self, now: float) -> list[int]:
-        """A link's fault explains what its far end seems to lose, though it may be that end's. So that end is not
-        healthy while the alert leaves the link out, as it does for a switch with two faults."""
+        """The far ends of faulty links that an alert leaves out, as for a switch with two faults. They are not healthy:
+        the link's fault explains what they seem to lose, though it may be their own."""
         graph, found = self._site.graph, []
         for node, trial in self._trials.items():
             fault = trial.main_fault
@@ -115,11 +115,12 @@ class Alerting:
         return trial.was_proved or bool(said and said.kind == "congestion" and trial.was_seen)
 
     def _is_off(self, trial: Trial, sought_since: float, now: float) -> bool:
-        """No probe has been seen to pass it, in all the time that its alert has been looked into."""
+        """Whether no probe has been seen to pass the switch in all the time that its alert has been looked into."""
         return bool(now - sought_since > ACTIVE_S and self._evidence.mirrors.passed_at[trial.node] < sought_since)
 
     def _may_be_back(self, trial: Trial, said: AlertEvent, now: float) -> bool:
-        """Nobody stands by its alert, and its place has lost a probe. Following it is too slow to prove a fault."""
+        """Whether the place of an alert that nobody stands by has lost a probe. Following it is too slow for a
+        proof."""
         if said.switch in self.stood or now - self._sought_since.get(said.switch, now) < RECENT_S:
             return False
         if trial.lead is None or trial.is_congested or self._bears_out(trial, said.switch):
@@ -127,7 +128,7 @@ class Alerting:
         return bool(trial.lead["events"] > 0.5 and now - trial.faults[0].recurred_at < SILENT_S)
 
     def resolve_again(self, now: float) -> None:
-        """A fault that has come back, and is not yet proved, gets a new alert."""
+        """Resolves the alerts whose ends the ledger has lost. A fault that has come back gets a new one."""
         for name in self._writer.reopened():
             if not self._writer.is_writing(name):
                 self.resolve(name, now, RESOLVED_BEFORE)
@@ -252,8 +253,8 @@ class Alerting:
         )
 
     def _retry_after_gap(self, trial: Trial, now: float) -> None:
-        """A proof may fall in the second for which a failed analyzer leaves its switch's mirror dark. Nothing else is
-        sure to bring the controls for another, so it is sought afresh once the mirror is back."""
+        """Seeks a new proof once a switch's mirror is back. The last may have fallen in the second for which a failed
+        analyzer left that dark, and nothing else is sure to bring the controls for another."""
         is_held = self.held.get(trial.node) is Wait.mirror
         if is_held and had_a_mirror(self._evidence, trial.node, False, now):
             del self.held[trial.node]
@@ -261,8 +262,8 @@ class Alerting:
             self._trials.count_afresh(trial, now)
 
     def _resume_if_unwritten(self, trial: Trial, said: AlertEvent | None, now: float) -> None:
-        """The ledger may refuse an all-clear, as in the moment of a takeover or after an acknowledgement. The alert is
-        then adopted again. It needs new odds, but not another whole clean spell."""
+        """Gives an adopted alert its clean spell back, so that it needs only new odds. The ledger may have refused its
+        all-clear, as in the moment of a takeover or after an acknowledgement."""
         ended = self._resolving.pop(trial.node, None)
         if ended and said and not trial.was_seen and now - ended.spell.probed_at < ACTIVE_S:
             inherit(trial, ended.spell.seconds, ended.spell.gaps, now)
@@ -272,7 +273,7 @@ class Alerting:
         return None if said and said.is_of_group else said
 
     def _follow_kind(self, node: int, said: AlertEvent | None, now: float) -> None:
-        """A standby does so too, or it would bring back a black hole that is over when it takes the lead."""
+        """Tracks whether a fault is a black hole, also at a standby, which would else bring back one that is over."""
         if said and said.kind == "loss" and self._evidence.flows.is_surely_random(node):
             self._were_random.add(node)
         if said and said.kind == "blackhole":
@@ -284,7 +285,8 @@ class Alerting:
                 self._taken_back.add(node)
 
     def _heed_far_end(self, trial: Trial) -> None:
-        """Both ends may have proved one link, and the end that has no alert then explains the other's losses away."""
+        """Keeps a link's clean spell no longer than its alerted far end's. Both ends may have proved the link, and the
+        end that has no alert then explains the other's losses away."""
         graph, fault = self._site.graph, trial.fault
         if fault is not None and is_on_link.py_func(graph, fault):
             far = self._trials.get(peer := int(graph.peer[fault["port"]]))
@@ -297,8 +299,8 @@ class Alerting:
                 trial.faults[0].spell.seconds = min(trial.faults[0].spell.seconds, far.faults[0].spell.seconds)
 
     def _is_explained_by_far_end(self, node: int, said: AlertEvent) -> bool:
-        """A switch's fault may first show on one of its links, and be named from the sound end. A link that was alerted
-        well before its far end has a fault of its own."""
+        """Whether a link's alert was the first sign of a fault of its far end, and named from the sound end. A link
+        that was alerted well before its far end has a fault of its own."""
         peer = self._site.fabric.number.get(said.peer or "", NONE)
         if not abs(self._fired_at.get(peer, math.inf) - self._fired_at.get(node, -math.inf)) < ACTIVE_S:
             return False
@@ -315,15 +317,15 @@ class Alerting:
         return bool(fault["port"] == NONE and fault["rate"] > proof.fault["rate"] / WIDE_MARGIN and lost.mean() > 0.5)
 
     def _may_be_due_a_page(self, trial: Trial, said: AlertEvent, now: float) -> bool:
-        """Its rise went unwritten, or another localizer had not got so far. Following it is too slow to prove that.
-        Nor is its severity settled while its last proof leans towards a page."""
+        """Whether a warning may be due a page: its rise went unwritten, another localizer had not got so far, or its
+        last proof leans that way. The few probes that follow a fault are too slow to prove that."""
         assert trial.fault is not None
         is_loud = trial.fault["pattern"] != QUEUE and trial.fault["rate"] > self._site.alerting.critical / 2
         is_loud |= trial.node in self._proofs and self._proofs[trial.node].critical_odds > 0
         return bool(said.severity == "warning" and is_loud and trial.is_active(now))
 
     def _seems_overstated(self, trial: Trial, said: AlertEvent, now: float) -> bool:
-        """Its fault goes on, but loses far less than the alert says. Following it is too slow to prove that."""
+        """Whether the fault goes on but loses far less than the alert says. Following it is too slow to prove that."""
         is_new = now - self._fired_at.get(trial.node, -math.inf) < SETTLING_S
         if not (is_new and said.loss and said.kind == "loss" and is_rough(said)):
             return False
@@ -352,7 +354,7 @@ class Alerting:
         return self._amend(trial, said, news | {"direction": direction_for(said.kind, news["direction"])}, now)
 
     def _tell_return(self, trial: Trial, said: AlertEvent, now: float) -> bool:
-        """A dead switch that is back, while its alert stays open: for losses that no proof can put on it, or for a
+        """Says that a dead switch is back, while its alert stays open: for losses that no proof can put on it, or for a
         fault that it had before it died."""
         evidence, node, fault = self._evidence, trial.node, trial.faults[0].fault
         if said.kind != "down" or evidence.mirrors.passed_at[node] < max(trial.lost_at + ACTIVE_S, now - SILENT_S):
@@ -366,7 +368,7 @@ class Alerting:
         return self._restate(trial, said, {"kind": "loss", "loss": None, "arms": [], "either": either}, now)
 
     def _tell_mended_link(self, trial: Trial, said: AlertEvent, now: float) -> bool:
-        """It is dropped from the alert while another fault goes on. If all have ended, they are resolved together."""
+        """Drops a mended link from the alert while another fault goes on. If all end, they resolve together."""
         goes_on = (
             trial.is_active(now) and trial.faults[0].spell.seconds < 2 * ACTIVE_S
         )  # one stray loss does not end a clean spell
@@ -391,7 +393,7 @@ class Alerting:
         return bool(change) and self._writer.write(said.model_copy(update=told | change), now)
 
     def _amend(self, trial: Trial, said: AlertEvent, change: dict, now: float) -> bool:
-        """Without a new proof. With several parts, the last must have been of the one that is put right."""
+        """Corrects an alert without a new proof. With several parts, the last proof must be of that part."""
         if trial.links and self._events.port_of(trial.node, said) != self._proofs[trial.node].fault["port"]:
             return False
         latest = self._events.of(self._proofs[trial.node], trial.fault_aim or trial.aim, now)
@@ -431,9 +433,9 @@ class Alerting:
         return True
 
     def _tell_kind(self, trial: Trial, said: AlertEvent, now: float) -> None:
-        """An alert does not wait for the repeats or the silence that show its kind. But an update says its severity
-        anew, so a warning that may be about to page keeps its kind until that is settled. What is lost after a long
-        clean spell may be a neighbour's, and says nothing of the kind until it has been proved."""
+        """Corrects an alert's kind once repeats or silence show it. But an update says its severity anew, so a warning
+        that may be about to page keeps its kind until that is settled. What is lost after a long clean spell may be a
+        neighbour's, and says nothing of the kind until it has been proved."""
         if trial.needs_proof or self._may_be_due_a_page(trial, said, now):
             return
         if now < trial.kind_checked_at + self._trials.budget.crowding * RECENT_S:  # dozens of alerts may be open
@@ -468,12 +470,12 @@ class Alerting:
         return any(all(map(self._writer.in_maintenance, ends)) for ends in self._ends_of(proof))
 
     def _is_left_from_work(self, proof: Proof) -> bool:
-        """Its losses may all be from before the work ended. They are dated to within a round."""
+        """Whether the proof's losses may all be from before maintenance ended. They are dated to within a round."""
         worked_at = max(min(self._worked_at.get(end, -math.inf) for end in ends) for ends in self._ends_of(proof))
         return proof.sent_by < worked_at + RECENT_S
 
     def _is_last_link(self, proof: Proof) -> bool:
-        """Every other on its side is shut or dead, so nothing can tell its loss from the whole switch's."""
+        """Whether every other link on its side is shut or dead, so that its loss looks like the whole switch's."""
         graph, port, states = self._site.graph, int(proof.fault["port"]), self._evidence.links.table["state"]
         others = [at for at in ports_of(graph, graph.owner[port], side_of(graph, port)) if at != port]
         is_stopped = np.maximum(states[others], states[graph.far_port[others]]) >= State.blocked
@@ -483,14 +485,14 @@ class Alerting:
         return bool((is_dead | (is_stopped & self._evidence.can_loop_at(proof.fault))).all())
 
     def _is_on_settled_chip(self, port: int, said: AlertEvent, now: float) -> bool:
-        """A chip is followed by way of one of its links, which then fits the losses as well. A localizer that has taken
-        the alert over has seen no others."""
+        """Whether the port is on a chip that the alert has long named. A chip is followed by way of one of its links,
+        which then fits the losses as well, and a localizer that took the alert over has seen no others."""
         graph = self._site.graph
         is_settled = now - self._fired_at.get(int(graph.owner[port]), -math.inf) > SETTLING_S
         return bool(is_settled and said.chip == graph.chip[port])
 
     def _is_named_from_far_end(self, event: AlertEvent) -> bool:
-        """One bad link is one alert, unless this would page and that does not."""
+        """Whether the link's far end already has its alert. That will do unless this would page and that does not."""
         theirs = self._writer.open(event.peer) if event.peer else None
         if theirs is None:
             return False
@@ -498,8 +500,8 @@ class Alerting:
         return theirs.model_copy(update={"parts": parts}).names_link_of(event)
 
     def _may_be_far_ends(self, event: AlertEvent, now: float) -> bool:
-        """The far end is paged as a whole for about as much. One narrower proof there, as chance gives now and then,
-        stops it explaining this link's losses; but its alert changes only when two agree."""
+        """Whether the far end is paged as a whole for about as much. One narrower proof there, as chance gives now and
+        then, stops it explaining this link's losses; but its alert changes only when two agree."""
         alert = self._own_alert(event.peer or "")
         theirs = max(alert.all_parts, key=lambda part: part.width) if alert else None
         trial = self._trials.get(self._site.fabric.number.get(event.peer or "", NONE))
@@ -510,14 +512,14 @@ class Alerting:
         return theirs.severity in ("critical", event.severity) and WIDE_MARGIN * theirs.share_lost > event.share_lost
 
     def _led_to_the_dead(self, peer: str, proof: Proof) -> bool:
-        """Its link's far end was down at the time, and would have lost the same probes. All that puts them on this end
-        is that a few of its copies are missing."""
+        """Whether the link's far end was down at the time, and would have lost the same probes. All that puts them on
+        this end is that a few of its copies are missing."""
         theirs, trial = self._writer.open(peer), self._trials.get(self._site.fabric.number.get(peer, NONE))
         return bool(theirs and theirs.kind == "down" and trial and proof.lost_at < trial.lost_at + SILENT_S)
 
     def _still_forwards(self, node: int, proof: Proof) -> bool:
-        """Routed probes have kept passing it amid its losses, as when it drops only what goes down. If it flapped,
-        loopbacks would pass it too."""
+        """Whether routed probes keep passing the switch amid its losses, as when it drops only what goes down. If it
+        flapped, loopbacks would pass it too."""
         evidence = self._evidence
         looped_at = evidence.links.table["passed_at"][ports_of(self._site.graph, node)].max()
         if self._forwards_since.get(node, -math.inf) < looped_at + DOWN_S:
@@ -528,9 +530,10 @@ class Alerting:
         return bool(used_to_loop and until > self._forwards_since[node] + DOWN_S)
 
     def _has_too_few_repeats(self, node: int, now: float) -> bool:
-        """Another localizer's `blackhole` stands until this one has had lost flows sent again for itself. The first
-        that survive may all have been lost by other faults, which it has not yet proved. One that has been taken
-        back before stands until it is ruled out, or repeats that are near the bar would change it twice a second."""
+        """Whether too few lost flows have been sent again to take back a `blackhole`. Another localizer's `blackhole`
+        stands until this one has had lost flows sent again for itself. The first that survive may all have been lost by
+        other faults, which it has not yet proved. One that has been taken back before stands until it is ruled out, or
+        repeats that are near the bar would change it twice a second."""
         flows = self._evidence.flows
         if node in self._taken_back and not (flows.rules_out_black_hole(node) or flows.has_stopped_killing(node)):
             return True
@@ -539,8 +542,8 @@ class Alerting:
         return node not in self._kind_known and not flows.rules_out_black_hole(node)
 
     def _is_shown_again(self, trial: Trial, proof: Proof, now: float) -> bool:
-        """By probes that were sent after the first proof. A count that began before a fault, or spans its pauses, makes
-        the losses seem to cluster as a full queue's do."""
+        """Whether probes that were sent after the first proof have shown the fault again. A count that began before a
+        fault, or spans its pauses, makes the losses seem to cluster as a full queue's do."""
         if trial.node not in self._first_proved_at:
             self._first_proved_at[trial.node] = now
             self._trials.count_afresh(trial, now)
@@ -551,7 +554,7 @@ class Alerting:
         return False
 
     def _tell(self, trial: Trial, proof: Proof, said: AlertEvent | None, now: float) -> None:
-        """But for a rise to critical, a proof changes an open alert only if the one before agrees."""
+        """Fires or updates an alert. Except to make it critical, a proof changes one only if the last one agrees."""
         if self._events.shows_only_refusal(proof, now):
             trial.proof = None
             return

@@ -134,7 +134,7 @@ class Parts:
         return {"open_faults": stored, "signature_missed": trial.faults[0].large_missed}
 
     def _part_for(self, trial: Trial, link: Followed, now: float) -> Part | None:
-        """If it is a bad link beside a quieter fault of the whole switch."""
+        """The part for a bad link beside a quieter fault of the whole switch; None for any other."""
         if not (link.proof and link.widens_alert and self._events.cost_of_link(link.fault, trial.weighed_at)):
             return None
         if link.is_part and _is_explained(link, trial):
@@ -154,8 +154,8 @@ def _unended(trial: Trial, now: float) -> list[Followed]:
 
 
 def _is_explained(link: Followed, trial: Trial) -> bool:
-    """By a fault of the whole switch that loses about as much, or more. One that came while the link was out of use
-    says nothing of it, and a new localizer takes some seconds to learn of that."""
+    """Whether a link's loss is explained by a fault of the whole switch that loses about as much, or more. One that
+    came while the link was out of use says nothing of it, and a new localizer takes some seconds to learn of that."""
     if trial.lost_at < link.unused_at + 2 * ACTIVE_S:
         return False
     fault, rate = trial.fault, link.counted_rate if link.has_changed and link.counted_rate else link.fault["rate"]

@@ -96,8 +96,9 @@ class LossBounds:
             self._rows.setdefault(period, []).append(rows)
 
     def _allow_for_copies(self, rows: np.ndarray) -> None:
-        """A probe that was last seen far above its rack reached the ToR only if the copies between went missing; and
-        only so did one that was last seen at its rack get home, to be lost by a prober that is known to lose some."""
+        """Allows for missing copies. A probe that was last seen far above its rack reached the ToR only if those
+        between went missing; and only so did one that was last seen at its rack get home, to be lost by a lossy
+        prober."""
         known, mirrors, graph = self._evidence.known, self._evidence.mirrors, self._evidence.site.graph
         far, back = _with_copies_missing(known.faults, rows)
         if not len(far) + len(back):
@@ -127,7 +128,8 @@ class LossBounds:
         _lossiest_by_level(self._evidence.site.graph.level, np.zeros(0, bool), self._evidence.mirrors.shares)
 
     def _allow_for_dead(self, rows: np.ndarray) -> None:
-        """A reply that a dead switch took seems lost at its ToR, as often as all the copies between go missing."""
+        """Allows for replies that a dead switch took, which seem lost at their ToR if all copies between are
+        missing."""
         levels, dying, mirrors = self._evidence.site.fabric.level, self._evidence.dying, self._evidence.mirrors
         if not len(rows) or not dying.any():
             return
@@ -148,8 +150,8 @@ class LossBounds:
         rows["explained"][back] = np.maximum(rows["explained"][back], astray[outward[back] - 1, domains])
 
     def _allow_for_lapsed(self, rows: np.ndarray) -> None:
-        """A proved fault stays known for some seconds after its last loss. If it has ended, what it seems to explain
-        meanwhile is another's. So one that is not seen to go on explains nothing here."""
+        """Lets a known fault explain nothing unless it is seen to go on. It stays known for some seconds after its last
+        loss, and if it has ended, what it seems to explain meanwhile is another's."""
         if self._lapsed and len(which := np.flatnonzero(rows["explained"] > 0)):
             by_all, by_lasting = take(rows, which), take(rows, which)
             for known, fresh in ((self._evidence.known, by_all), (self._lasting, by_lasting)):
@@ -160,7 +162,8 @@ class LossBounds:
             )
 
     def note_lapses(self, lost_at: dict[int, float], now: float) -> None:
-        """Given when each trial last lost a probe. A loud fault that has ended is soon forgotten anyway."""
+        """Notes which faults have lapsed, by when each trial last lost a probe. A loud fault that has ended is soon
+        forgotten anyway."""
         known, before = self._evidence.known, self._lapsed
         self._lapsed = {n for n, at in lost_at.items() if now - at > LAPSE_S and 0 < known.faults["rate"][n] < LOUD}
         for it in OF_FAULTS if self._lapsed else ():  # as bytes, which NumPy copies many times faster than records
@@ -182,7 +185,8 @@ class LossBounds:
             parts[0] = _unsettled(parts[0])
 
     def add_probes(self, unmarked: np.ndarray, marked: np.ndarray, now: float) -> None:
-        """Those since the last call: as `Baselines.counts`; and by node, way, class, whether pinned, size and unit."""
+        """Adds the probes since the last call: `unmarked` as `Baselines.counts`, and `marked` by node, way, class,
+        whether pinned, size and unit."""
         probes, fabric = self._probes[self._period % self._periods], self._evidence.site.fabric
         probes[0] += self._telling(unmarked)
         probes[0][self._is_idle] = self.limit.clean / self._rates[0] * PERIODS  # more than any test needs
@@ -199,7 +203,7 @@ class LossBounds:
         self._kept = sum(len(rows) for parts in self._rows.values() for rows in parts)
 
     def _add_unheard(self) -> None:
-        """Each counts as the mean of those that were heard of there, and of one more that nothing explains."""
+        """Adds the unheard losses, each as the mean of those heard of there and of one more that nothing explains."""
         overdue = self.unheard.take_overdue()
         where = np.nonzero(overdue)
         gains = np.moveaxis(self._gains[:, 0], 0, -1)[where].sum(axis=1) - math.log(QUIET_SHARE)
@@ -207,14 +211,14 @@ class LossBounds:
         self._gains[(self._period - WAITED_PERIODS) % self._periods, 0][where] += overdue[where] * each
 
     def _telling(self, unmarked: np.ndarray) -> np.ndarray:
-        """Of `Baselines.counts`, by node, way and class: the large probes, and the replies."""
+        """The large probes and the replies in `Baselines.counts`, by node, way and class."""
         probes, fabric = unmarked[..., LARGE].copy(), self._evidence.site.fabric
         probes[fabric.first_tor : len(fabric), UP] += unmarked[fabric.first_tor : len(fabric), UP, :, 0]
         return probes
 
     def _note_policers(self) -> None:
-        """Until its limit is known it takes the baseline's loopbacks too, and each counts against its whole route. A
-        trial of its neighbour overruns it, but none of a switch further up."""
+        """Notes the losses at a newly met policer. Until its limit is known it takes the baseline's loopbacks too, and
+        each counts against its whole route. A trial of its neighbour overruns it, but none of a switch further up."""
         fabric, met_at = self._evidence.site.fabric, self._evidence.policers.met_at[LOOPBACKS]
         self._policed = {at: gains for at, gains in self._policed.items() if at > self._period - self._periods}
         now = self._period * RECENT_S
@@ -234,7 +238,7 @@ class LossBounds:
                 self._policed[period] = gains[0, :above].copy()
 
     def odds(self, is_whole: bool = False) -> tuple[np.ndarray, np.ndarray]:
-        """By whether marked, switch, class and test: the odds of the promised loss, and those if nothing had been lost.
+        """The odds of the promised loss, and those if nothing had been lost, by whether marked, switch, class and test.
         Only a fault that is older than the window is overdue. So unless it `is_whole`, the window may end before one
         new loss, whose boost is under way."""
         each = self._rates[1] - self._rates[0]
@@ -259,7 +263,7 @@ class LossBounds:
         return odds, clean
 
     def is_bounded(self, odds: np.ndarray) -> np.ndarray:
-        """For each switch."""
+        """For each switch, whether the odds bound its loss in every class and test."""
         return best_of(odds).max(axis=(1, 2)) <= -self.limit.clean
 
     def floors(self, odds: np.ndarray, clean: np.ndarray) -> np.ndarray:
@@ -270,13 +274,13 @@ class LossBounds:
         return np.asarray((self._rates[0] * shares).clip(max=1))
 
     def _unmarked_odds(self, ages: np.ndarray) -> np.ndarray:
-        """By switch, class and test, from the periods of those ages."""
+        """The odds from unmarked probes in the periods of those ages, by switch, class and test."""
         periods = (self._period - ages) % self._periods
         each = (self._rates[1] - self._rates[0]) * self._probes[periods, 0] + self._gains[periods, 0]
         return self._by_test(each.sum(axis=0))
 
     def sent_to_rack(self, tor: int, since: float) -> tuple[float, np.ndarray]:
-        """From about then, as far as the window reaches: from exactly when, and its large unmarked probes by class."""
+        """Returns when the window's count nearest to `since` began, and the rack's large unmarked probes by class."""
         periods = np.arange(max(int(since / RECENT_S), self._period + 1 - self._periods), self._period + 1)
         probes = self._probes[periods % self._periods, 0, tor, DOWN].sum(axis=0)
         return (self._period + 1 - len(periods)) * RECENT_S, probes + self._evidence.baselines.counts[
@@ -284,7 +288,7 @@ class LossBounds:
         ]
 
     def expiring(self) -> np.ndarray:
-        """By switch, class and test: the odds from unmarked probes that will leave the window in the next second."""
+        """The odds from unmarked probes that will leave the window in the next second, by switch, class and test."""
         return self._unmarked_odds(self._periods - 1 - NEWEST)
 
     def newest(self) -> np.ndarray:
@@ -307,29 +311,30 @@ class LossBounds:
         return np.asarray(is_so)
 
     def outlook(self) -> np.ndarray:
-        """By switch, class and test: the odds from unmarked probes, if a whole window were like its last part."""
+        """The odds from unmarked probes if a whole window were like its last part, by switch, class and test."""
         return self._periods / RECENT_PERIODS * self._unmarked_odds(1 + np.arange(RECENT_PERIODS))
 
     def _by_test(self, odds: np.ndarray) -> np.ndarray:
-        """Its last three axes are node, way and class."""
+        """Sums odds by test. Their last three axes are node, way and class."""
         fabric = self._evidence.site.fabric
         tests = _sum_by_test(odds.reshape(-1, *odds.shape[-3:]), fabric.first_tor, fabric.is_empty_rack)
         return np.asarray(tests.reshape(*odds.shape[:-3], *tests.shape[1:]))
 
 
 def _unsettled(rows: np.ndarray) -> np.ndarray:
-    """Those that a fault yet to be proved could explain much better."""
+    """The losses that a fault yet to be proved could explain much better."""
     return rows if (is_so := rows["explained"] < SMALL_SHARE).all() else take(rows, is_so)
 
 
 def best_of(odds: np.ndarray) -> np.ndarray:
-    """Either kind of probe may clear a test, or both together."""
+    """The odds by which a test is judged: either kind of probe may clear it, or both together."""
     return np.minimum(odds.min(axis=0), odds.sum(axis=0))
 
 
 @kernel
 def _sum_by_test(odds, first_tor, is_empty_rack):
-    """From odds by anything, node, way and class. In an empty rack, loopbacks cross all the ports in use, both ways."""
+    """Sums odds, whose last axes are node, way and class, by test. In an empty rack, loopbacks cross all the ports in
+    use, both ways."""
     tests = np.zeros((len(odds), len(is_empty_rack), odds.shape[3], len(TESTS)), odds.dtype)
     for each, switch, traffic in np.ndindex(tests.shape[:3]):
         for test in range(len(TESTS)):
@@ -342,7 +347,7 @@ def _sum_by_test(odds, first_tor, is_empty_rack):
 
 @hot
 def _add_runs_to_hosts(marked, telling, first_tor, probes):
-    """A probe to a host counts only as far as its loss would have: one that may be a slow host's counts for nothing."""
+    """Counts probes to hosts as far as their loss would have counted. One that may be a slow host's does not."""
     for rack, traffic in np.ndindex(len(telling), probes.shape[2]):
         tor = first_tor + rack
         small = marked[tor, DOWN, traffic, 0, 0, RUNS] * telling[rack]
@@ -375,7 +380,7 @@ def _lossiest_by_level(levels, is_heard, shares):
 
 @hot
 def _add_gains(rows, stands_for, promised, harmless, sign, gains):
-    """A probe that was lost cleared nothing, so what its count took off is put back."""
+    """Adds the losses' odds. A lost probe cleared nothing, so what its count took off is put back."""
     for row in rows:
         loss, others = row["loss"], row["explained"] / KNOWN_MARGIN
         is_marked, outward = int(not loss["flags"] & UNMARKED), loss["outward_hops"]

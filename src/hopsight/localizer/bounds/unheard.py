@@ -19,7 +19,7 @@ COUNTED, HEARD = range(2)
 
 
 class UnheardLosses:
-    """Its arrays are by node, way and class."""
+    """Sets the probers' counts of losses against those heard of, in arrays by node, way and class."""
 
     def __init__(self, site: Site) -> None:
         shape, partner = (site.nodes, WAYS, site.classes), site.fabric.partner
@@ -30,7 +30,7 @@ class UnheardLosses:
         self._partners = partner[self._paired]
 
     def add_counted(self, repeated: np.ndarray) -> None:
-        """As in messages.Baseline."""
+        """Adds a prober's count of repeated probes, as messages.Baseline has it."""
         counted = self._lately[self._period, COUNTED].ravel()
         repeated = repeated[(repeated["key"] >= 0) & (repeated["key"] < len(counted))]
         np.add.at(counted, repeated["key"], repeated["probes"])
@@ -52,7 +52,7 @@ class UnheardLosses:
 
 @inner
 def counted_hops(row, counts):
-    """Those that a lost probe surely was to cross, if it `counts` at all: a loopback's, or the two at a host's ToR."""
+    """The hops that a lost probe surely was to cross, if it `counts`: a loopback's, or the two at a host's ToR."""
     outward = signed(row["loss"]["outward_hops"])
     first, last = (1, signed(row["hops"]) - 2) if row["loss"]["nic"] < 0 else (outward, outward + 1)
     return range(first, last + 1 if counts else first)
@@ -60,7 +60,7 @@ def counted_hops(row, counts):
 
 @inner
 def is_counted_at(row, at):
-    """Only large probes and replies count towards `healthy`."""
+    """Whether the probe counts towards `healthy` at that hop. Only large probes and replies do."""
     hop = row["path"][at]
     return hop["node"] != NONE and (hop["cell"] & LARGE != 0 or at > row["loss"]["outward_hops"])
 

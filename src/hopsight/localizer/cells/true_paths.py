@@ -44,7 +44,7 @@ class TruePaths:
         return folded
 
     def names(self, loss: np.void) -> list[str | None]:
-        """Of a folded loss's hops. None where no copy showed the switch, or where it has been forgotten."""
+        """The names of a folded loss's hops. None where no copy showed the switch, or where it has been forgotten."""
         folding, path = self._folding, loss["path"][: loss["hops"]]
         is_folded = (path != NONE) & folding.is_stand_in[path]
         switches = np.where(is_folded | (path == NONE), NONE, folding.nodes[path])
@@ -93,7 +93,7 @@ def _known_rate(graph, faults, loss):
 
 @kernel
 def _discount(graph, faults, promised, losses, folded):
-    """By as much as the check before `healthy` takes off for a known fault of that rate."""
+    """Discounts losses by as much as the check before `healthy` takes off for a known fault of that rate."""
     for number, loss in enumerate(losses):
         others = _known_rate(graph, faults, loss) / KNOWN_MARGIN if loss["flags"] == UNMARKED else 0.0
         if others:

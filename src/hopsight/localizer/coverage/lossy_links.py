@@ -40,8 +40,9 @@ class LossyLinks:
         self.lossy: list[int] = []  # those that seem to lose what is due an alert
 
     def add(self, rows: np.ndarray) -> None:
-        """What a host drops seems lost further up whenever its ToR's copies go missing. So routed probes count only on
-        bundles, of which loopbacks test one member, and only those that their hosts can hardly have lost."""
+        """Logs the losses that may count against a link. What a host drops seems lost further up whenever its ToR's
+        copies go missing. So routed probes count only on bundles, of which loopbacks test one member, and only those
+        that their hosts can hardly have lost."""
         is_placed = rows["loss"]["nic"] < 0
         if any(self._evidence.site.rates.bundled):
             is_placed |= rows["path"]["weights"][..., HOST].max(axis=1, initial=0) < NEGLIGIBLE * WIDE_MARGIN

@@ -15,7 +15,7 @@ MANY_CAPTURES = 10  # derived: with more for each that is swamped, most probes h
 
 
 class MirrorHealth:
-    """Its arrays have an entry for each node."""
+    """Judges the mirrors, in arrays that have an entry for each node."""
 
     def __init__(self, evidence: Evidence, now: float) -> None:
         self._evidence, self._started_at = evidence, now
@@ -46,15 +46,15 @@ class MirrorHealth:
         return np.flatnonzero(np.isin(self._evidence.site.fabric.address, np.concatenate(behind)))
 
     def silent(self, now: float) -> np.ndarray:
-        """Those that send no copies, or have only just begun to again."""
+        """For each node, whether it sends no copies, or has only just begun to again."""
         is_heard = self._evidence.mirrors.is_heard(now)
         self._silent_at[~is_heard & (now - self._started_at > SILENT_S)] = now
         return np.asarray(~is_heard | (now - self._silent_at < SILENT_S))
 
     def lossy(self, now: float) -> tuple[np.ndarray, np.ndarray]:
-        """Once for each view: those whose shares of missing copies are high, which are to be watched; and those of them
-        that are not relied on. A single gap is forgiven: one look's copies may have been held up on their way, and a
-        mirror may have mended since. One that has another gap is judged by its share."""
+        """Returns the mirrors that miss many copies, which are to be watched, and those of them that are not relied on.
+        Call it once for each view. A single gap is forgiven: one look's copies may have been held up on their way, and
+        a mirror may have mended since. One that has another gap is judged by its share."""
         mirrors, is_excused = self._evidence.mirrors, np.isfinite(self._evidence.policers.limits[COPIES])
         is_high = (mirrors.shares[..., ANY_COPY] > mirrors.lossy_share).any(axis=1)
         for node in np.flatnonzero(is_excused & is_high).tolist():  # a policer lets some through in time

@@ -38,7 +38,7 @@ Causes = list[tuple[Reason, np.ndarray | list[int]]]  # each with the nodes that
 
 
 def _is_at_work(told: messages.Baseline) -> bool:
-    """All the racks that it has probed lately may be in other cells."""
+    """Whether a prober is probing, even if all the racks that it has lately probed are in other cells."""
     return not told.deaf and bool(told.hosts[:, SENT].any() or told.idle_s < told.seconds)
 
 
@@ -69,8 +69,8 @@ class Surveyor:
         self.notices.moved[analyzer] = health.moved
 
     def take_over(self, view: Coverage, now: float) -> None:
-        """From the view before its first. An alert's clean spell goes on, though only new probes can end it; and loss
-        that had not been located keeps its notice until there has been time to see it again."""
+        """Continues from the last owner's view. An alert's clean spell goes on, though only new probes can end it; and
+        loss that had not been located keeps its notice until there has been time to see it again."""
         self.notices.take_over(view, now)
         self.spells.take_over(view, now)
 
@@ -144,7 +144,7 @@ class Surveyor:
     def _causes(
         self, odds: np.ndarray, clean: np.ndarray, maintenance: list[int], avoided: Avoided, now: float
     ) -> Causes:
-        """Those of being `partial`, but for a lossy mirror."""
+        """The causes for which switches are `partial`, other than a lossy mirror."""
         evidence, bounds, baselines, tors = (
             self._evidence,
             self._bounds,
@@ -187,7 +187,7 @@ class Surveyor:
         return [*doubted, *ends.ravel().tolist(), *beside, *self.far_ends, *evidence.full_size.in_doubt(now)]
 
     def _reasons(self, causes: Causes, maintenance: list[int]) -> tuple[np.ndarray, np.ndarray]:
-        """For each switch; and the same without alerts and maintenance."""
+        """Each switch's reason, and the one that it would have without alerts and maintenance."""
         graph, switches = self._site.graph, len(self._site.fabric)
         reasons = np.full(self._site.nodes, Reason.watched, np.uint8)
         for reason, which in causes:
@@ -219,8 +219,9 @@ class Surveyor:
         ]
 
     def _handed_over(self, now: float) -> np.ndarray:
-        """A prober stops telling of a rack when it plans a round without it, up to a second before the rack's next
-        prober first tells of it. Such a rack counts as probed for as long as it would after its prober's death."""
+        """Marks racks that are changing hands. A prober stops telling of a rack when it plans a round without it, up to
+        a second before the rack's next prober first tells of it. Such a rack counts as probed for as long as it would
+        after its prober's death."""
         baselines = self._evidence.baselines
         fresh = baselines.fresh(now)
         is_own = self._site.scope.owned[: len(self._site.fabric)]
@@ -234,8 +235,8 @@ class Surveyor:
         return np.asarray(~baselines.is_probed & (probers <= at_work and now - at < SILENT_S / 2))
 
     def _are_faults_apart(self, node: int) -> bool:
-        """Whether each of its proved faults is on a link that is shut; or on a chip or a host's port, which the API
-        judges by themselves."""
+        """Whether each of the switch's proved faults is on a link that is shut; or on a chip or a host's port, which
+        the API judges by themselves."""
         known, states, graph = self._evidence.known, self._evidence.links.table["state"], self._site.graph
         return all(
             BY_CHIP <= fault["slot"] < BY_PORT
@@ -246,7 +247,8 @@ class Surveyor:
         )
 
     def _probed_since(self) -> np.ndarray:
-        """For each switch. The first probe may have come a little after the start, or the last view without any."""
+        """Since when each switch has been probed. The first probe may have come a little after the start, or the last
+        view without any."""
         since = np.maximum(self._bounds.started_at, self._unwatched_at)[: len(self._site.fabric)]
         resumed_at = self._evidence.baselines.resumed_at
         return np.where(resumed_at - since < SILENT_S, np.maximum(since, resumed_at), since)

@@ -32,12 +32,12 @@ class Traffic:
         _add(carried, uncopied, float(sent_at), self.routed_at, self._runs)
 
     def fade(self) -> None:
-        """Once in each RECENT_S."""
+        """Fades the counts. Call it once in each RECENT_S."""
         self._runs *= math.exp(-2 * RECENT_S / SILENT_S)
 
     def may_forward_uncopied(self, now: float) -> np.ndarray:
-        """For each node: it sends no copies, and its share of the routed probes, or a fair part of that, passes its
-        tier with none. If several are silent there, any of them may be the one. Once that is so, it takes
+        """For each node, whether it sends no copies while its share of the routed probes, or a fair part of that,
+        passes its tier with none. If several are silent there, any of them may be the one. Once that is so, it takes
         probes that go round it to show otherwise, and not just a lack of news."""
         graph, up, nodes = self._evidence.site.graph, self._uplinks, self._evidence.site.nodes
         is_silent = ~self._evidence.mirrors.is_heard(now)
@@ -70,7 +70,6 @@ class Traffic:
         return self._link_rows.packed(np.append(ages | WENT_DOWN * went_down | WENT_UP * went_up, sideways))
 
     def of_ports(self, now: float) -> np.ndarray:
-        """A view's `port_sightings`."""
         return self._port_rows.packed(age_codes(now - self.routed_at[self._evidence.site.graph.nic_port]))
 
     def detours(self, alerted: list[int]) -> np.ndarray:

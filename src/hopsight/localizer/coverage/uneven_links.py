@@ -36,12 +36,13 @@ class UnevenLinks:
         self.lossy: list[int] = []
 
     def add(self, rows: np.ndarray, is_steady: np.ndarray) -> None:
-        """A boost's loopbacks all take one route. Its losses are left out, or else count as one with that route's."""
+        """Logs the baseline's lost loopbacks. A boost's loopbacks all take one route. Its losses are left out, or else
+        count as one with that route's."""
         is_looped = (rows["loss"]["nic"] == NONE) & (rows["loss"]["flags"] == UNMARKED)
         self._log.add(shortened(rows, is_looped & is_steady & (rows["explained"] < BACKGROUND)))
 
     def review(self, counts: np.ndarray, avoided: Avoided, now: float) -> None:
-        """Once in each period. `counts` are as `Baselines.counts`."""
+        """Updates `lossy`; call it once in each period. `counts` are as `Baselines.counts`."""
         evidence, fabric, rows = self._evidence, self._evidence.site.fabric, self._log.after(now - WINDOW_S)
         self._avoided_at[[*avoided.switches, *avoided.spared]] = now
         self._avoided_at[(evidence.known.faults["rate"] > 0) | ~evidence.can_loop] = now  # a standby orders nothing

@@ -25,8 +25,8 @@ def choose_watches(
     are_swamped: bool,
     now: float,
 ) -> list[tuple[int, int, int]]:
-    """By node, way and class. Once begun, a watch goes on until its test has odds to spare. Those that will pass
-    soonest come first."""
+    """The tests to watch, by node, way and class. Once begun, a watch goes on until its test has odds to spare. Those
+    that will pass soonest come first."""
     first_tor, ripe = evidence.site.fabric.first_tor, min(max((now - bounds.started_at - 1) / bounds.window_s, 0), 1)
     best, needed, spare = best_of(odds), bounds.limit.clean * ripe, HEALTHY_ODDS * ripe
     near, ample = -needed - spare / 2, -needed - spare

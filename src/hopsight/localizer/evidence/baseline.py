@@ -130,9 +130,10 @@ class Baselines:
         self.answered_at[self._tors][racks][is_answering] = now - baseline.seconds - RECENT_S
 
     def _note_silence(self, baseline: Baseline, racks: slice, now: float) -> None:
-        """A prober waits afresh after each gap, and whenever a rack changes hands. Here the spells add up. But
-        a busy host may have answered in the gap, between two stalls, so such a silence gets all the time there is.
-        A gap longer than that time allows for, as when the stores had no quorum, voids what went before."""
+        """Extends the spell without replies of each silent NIC. A prober waits afresh after each gap, and whenever a
+        rack changes hands. Here the spells add up. But a busy host may have answered in the gap, between two stalls, so
+        such a silence gets all the time there is. A gap longer than that time allows for, as when the stores had no
+        quorum, voids what went before."""
         starts = self._site.fabric.rack_start[racks.start : racks.stop + 1]
         is_probing, reported_at = bool(baseline.hosts[:, ANSWERED].any()), self._reported_at[self._tors][racks]
         runs_each = baseline.hosts[:, SENT] / np.diff(starts).clip(1) / self._site.rates.census_run * is_probing
@@ -155,7 +156,7 @@ class Baselines:
         return {name: baseline for name, (at, baseline) in self._latest.items() if now - at < SILENT_S / 2}
 
     def fresh_at(self, node: int, now: float) -> dict[str, Baseline]:
-        """Those of the probers of that switch's or prober's own domain."""
+        """The fresh reports from the probers of that switch's or prober's own domain."""
         own = domain_at(self._site.fabric, node).probers
         return {name: baseline for name, baseline in self.fresh(now).items() if name in own}
 
@@ -202,11 +203,11 @@ class Baselines:
         return bool(min(paces, default=100) < 100 * lean_pace(self._site.rates) - 1)
 
     def replies(self) -> np.ndarray:
-        """A second, from each rack."""
+        """The replies a second from each rack."""
         return 2 * self.hosts[:, ANSWERED] / SILENT_S
 
     def is_short_of_replies(self, share: float | np.ndarray = ANSWERING_SHARE) -> np.ndarray:
-        """For each rack."""
+        """For each rack, whether its hosts answer less than that share of their probes."""
         return self.hosts[:, ANSWERED] < share * self.hosts[:, SENT] - 1
 
     def is_mute(self, tor: int) -> bool:
@@ -229,12 +230,13 @@ class Baselines:
         return self.is_short_of_replies() | self.has_late_replies()
 
     def is_unheard(self, nics: np.ndarray | slice) -> np.ndarray:
-        """For a second or more."""
+        """Whether each of those NICs has not answered for a second or more."""
         return self._unheard_s[nics] > 0
 
     def silent_nics(self, now: float) -> np.ndarray:
-        """A stall runs its course in the gaps too, so they need have been probed for only half of that time. It
-        counts up to their prober's last report, since nobody has told of the replies after that."""
+        """The NICs that have been silent for longer than any stall. A stall runs its course in the gaps too, so they
+        need have been probed for only half of that time. It counts up to their prober's last report, since nobody has
+        told of the replies after that."""
         nics = np.flatnonzero(self._unheard_s > LONGEST_STALL_S / 2)
         reported_at = self._reported_at[self._site.fabric.nic_switch[nics]]
         began_at = self._unheard_at[nics]
@@ -243,19 +245,19 @@ class Baselines:
         return nics[(reported_at - began_at > enough_s) & (now - reported_at < SILENT_S)]
 
     def is_unbroken(self, nics: np.ndarray) -> np.ndarray:
-        """For silent NICs: whether more than a stall has passed since the last gap. In that a busy host may have
-        answered, unheard, between two stalls. Nor does the time before they were first listed count: their prober
-        may have been paused."""
+        """For each silent NIC, whether more than a stall has passed since the last gap in its reports. In that a busy
+        host may have answered, unheard, between two stalls. Nor does the time before they were first listed count:
+        their prober may have been paused."""
         reported_at = self._reported_at[self._site.fabric.nic_switch[nics]]
         since = np.maximum(self._broken_at[nics], self._listed_at[nics] - RECENT_S / 2)
         return np.asarray(reported_at - since > LONGEST_STALL_S + RECENT_S)
 
     def stall_ends(self, nics: np.ndarray) -> np.ndarray:
-        """For silent NICs: by when a stall that began with their silence was over."""
+        """For each silent NIC, the time by which a stall that began with its silence was over."""
         return np.asarray(self._listed_at[nics] - UNHEARD_S - RECENT_S + LONGEST_STALL_S)
 
     def is_past_a_stall(self, nics: np.ndarray) -> np.ndarray:
-        """For silent NICs. One that is seldom probed may have missed only one run."""
+        """Whether each NIC's silence outlasts a stall. One that is seldom probed may have missed only one run."""
         least_s = self._least_s[nics]
         return (least_s < LONGEST_STALL_S + UNHEARD_S) | (self._listed_s[nics] > least_s)
 
@@ -307,7 +309,7 @@ def _are_listed(first, end, listed):
 
 @kernel
 def _extend_spells(spells, starts, probed_s, unheard, silent, since, now, seconds):
-    """Those of the NICs that are listed; the others' end. `probed_s` is for each NIC of each rack."""
+    """Extends the listed NICs' silent spells, and ends the others'. `probed_s` is for each NIC of each rack."""
     is_unheard, is_silent = _are_listed(starts[0], starts[-1], unheard), _are_listed(starts[0], starts[-1], silent)
     for rack in range(len(probed_s)):
         for nic in range(starts[rack], starts[rack + 1]):

@@ -106,7 +106,7 @@ class Evidence:
         self.heavy_faults, self.heavy_at = self.known.faults.copy(), np.full(site.nodes, -np.inf)
 
     def add(self, look: messages.Evidence, now: float) -> np.ndarray:
-        """Returns its rows. Those that may be evidence against a switch are also logged."""
+        """Adds a look's evidence, and returns its rows. Those that may be evidence against a switch are also logged."""
         site, sent_at = self.site, now - look.age_s
         came_up, midway = self.pods.came_up(now), sent_at + look.seconds / 2
         self.mirrors.add(look.tallies, sent_at)
@@ -164,11 +164,11 @@ class Evidence:
         return [tor for tor in self.starved.unreached(RECENT_S / 2, STRAGGLING_S) if not self.can_loop[tor]]
 
     def has_no_copies(self, now: float) -> bool:
-        """From any switch. Probes are still counted then, but no loss is put on a switch."""
+        """Whether no switch has lately sent a copy. Probes are still counted then, but no loss is put on a switch."""
         return bool(now - max(self._started_at, self.mirrors.copied_at.max()) > SILENT_S)
 
     def is_away(self, node: int, now: float) -> bool:
-        """Of a switch that loopbacks cannot reach: whether routing goes round it, as far as can be seen."""
+        """Whether routing goes round a switch that loopbacks cannot reach, as far as can be seen."""
         graph, ports = self.site.graph, ports_of(self.site.graph, node, UPPER)
         is_shut = (self.links.table["state"][graph.far_port[ports]] == State.shut).all()
         is_shut &= not any(node in pair for pair in self.twins.losing())
@@ -177,9 +177,9 @@ class Evidence:
         )
 
     def is_shown_off(self, node: int, now: float) -> bool:
-        """Of one that seems away: whether that may be said. A switch above must lately have copied a loopback that
-        then died on their link; those that vanish sooner show nothing of it. No prober makes such a copy.
-        And beside a dead twin, no more routed probes may die than that one accounts for."""
+        """Whether a switch that seems away may be called off. A switch above must lately have copied a loopback that
+        then died on their link; those that vanish sooner show nothing of it. No prober makes such a copy. And beside a
+        dead twin, no more routed probes may die than that one accounts for."""
         graph = self.site.graph
         shown_at = self.links.table["shown_at"][graph.far_port[ports_of(graph, node, UPPER)]].max()
         may_be_dead = node in self.twins.not_off or node in self.cuts.beyond
@@ -205,7 +205,7 @@ class Evidence:
         return bool((self.links.table["state"][[port, graph.far_port[port]]] == State.shut).any())
 
     def _is_reached_only_unseen(self, node: int, now: float) -> bool:
-        """Whether it is a ToR whose probes all come by switches with silent mirrors. Those that get through are
+        """Whether the node is a ToR whose probes all come by switches with silent mirrors. Those that get through are
         counted, but those that it drops with their copies are not put on it."""
         graph = self.site.graph
         ports = np.array(ports_of(graph, node, UPPER), np.int64)
@@ -225,7 +225,7 @@ class Evidence:
         return port != NONE and graph.far_port[port] == NONE and port in graph.nic_port[self.baselines.silent_nics(now)]
 
     def stalled_tors(self, now: float) -> list[int]:
-        """Those whose racks are mute just now, and whose egress copies show that they pass the probes on."""
+        """The ToRs whose racks are mute just now, and whose egress copies show that they pass the probes on."""
         unanswered = self.mirrors.tallies[:, DELIVERED]
         return [tor for tor in self.baselines.newly_mute(now) if unanswered[tor] > LEAST_EVENTS]
 
@@ -241,8 +241,8 @@ class Evidence:
         return tuple(sorted(tors))
 
     def needs_replies(self, fault: np.void) -> bool:
-        """Whether it is a ToR's, and only a missing reply shows that it took a probe for a host. Numbered copies show
-        that without one; but a drop after the ingress copy, only if there are egress copies."""
+        """Whether the fault is a ToR's, and only a missing reply shows that it took a probe for a host. Numbered copies
+        show that without one; but a drop after the ingress copy, only if there are egress copies."""
         fabric, node = self.site.fabric, int(fault["node"])
         if not fabric.first_tor <= node < len(fabric):
             return False
@@ -251,7 +251,7 @@ class Evidence:
         return bool(fault["mode"] != EATEN and fabric.egress[node] == EGRESS_NONE)
 
     def share_answering(self, fault: np.void, now: float) -> float:
-        """Of the probes for the hosts behind a ToR's fault, the share whose loss would be told just now."""
+        """The share of probes for the hosts behind a ToR's fault whose loss would be told just now."""
         graph, port = self.site.graph, int(fault["port"])
         if port == NONE or graph.far_port[port] != NONE:
             share = float(self.baselines.telling[fault["node"] - self.site.fabric.first_tor])
@@ -288,9 +288,9 @@ class Evidence:
         return np.asarray(is_unseen & (is_going_up | is_to_dark))
 
     def only_looks_shut(self, fault: np.void) -> bool:
-        """Whether it is on a link that loopbacks seem to die on, since one end lets none through. Their losses are not
-        weighed, so they cannot show that the fault has ended. Those that die on their way down are counted as coming
-        back up too."""
+        """Whether the fault is on a link that loopbacks seem to die on, since one end lets none through. Their losses
+        are not weighed, so they cannot show that the fault has ended. Those that die on their way down are counted as
+        coming back up too."""
         graph, port = self.site.graph, int(fault["port"])
         if port == NONE or graph.far_port[port] == NONE or self.can_loop_at(fault):
             return False
@@ -299,7 +299,7 @@ class Evidence:
         return bool(np.isin(self.links.table["state"][[leaving, down]], (State.blocked, State.shut)).any())
 
     def _leads_nowhere(self, node: int, now: float) -> bool:
-        """All its links downwards are shut, so only loopbacks that turn at it still come."""
+        """Whether all of a switch's links downwards are shut, so that only loopbacks that turn at it still come."""
         ports = ports_of(self.site.graph, node, LOWER)
         below = self.site.graph.peer[ports]
         is_surely = self.can_loop[below] | (self.mirrors.passed_at[below] < now - SILENT_S)
@@ -376,7 +376,8 @@ class Evidence:
         self.is_missed[[*self.starved.tors, *self.gaps.dead, *self.cuts.eating]] = True
 
     def _answer_by_partner(self) -> np.ndarray | bool:
-        """For each node: a ToR of a pair, whose hosts are not stalled. With one of the two dead, a quarter answer."""
+        """For each node: whether it is a ToR of a pair, whose hosts are not stalled. With one of the two dead, a
+        quarter answer."""
         if not (fabric := self.site.fabric).has_bonds:
             return False
         is_so, tors = np.zeros(self.site.nodes, bool), np.arange(fabric.first_tor, len(fabric))
@@ -392,21 +393,22 @@ class Evidence:
         return np.asarray(taken)
 
     def _find_lifeless(self) -> list[int]:
-        """Each is dead or off, or else nothing gets to it. Where loopbacks died long before, they do not say when."""
+        """The switches that show no sign of life. Each is dead or off, or else nothing gets to it. Where loopbacks died
+        long before, they do not say when."""
         nodes = np.unique(self.site.graph.peer[self.links.troubled])
         nodes = nodes[nodes < len(self.site.fabric)]
         is_so = _are_lifeless(self.site.graph, self.links.table, self.mirrors.passed_at, self._has_vanished, nodes)
         return list(nodes[is_so].tolist())
 
     def _taken_on_way_down(self) -> np.ndarray:
-        """For each switch above the racks: about what share of all the probes on their way down it is known to drop."""
+        """For each switch above the racks, about what share of all the probes on their way down it is known to drop."""
         faults = self.known.faults[: self.site.fabric.first_tor]
         place = faults["place"] - self.places.first[: len(faults)]
         is_on_way = (place == ALL) | (place == WAY + DOWN) | (place == SIDE + 2 * ENTERING + UPPER)
         return (faults["rate"] * (is_on_way & (faults["traffic"] == ANY) & (faults["sort"] & LARGE == 0))).round(1)
 
     def is_gone(self, now: float) -> np.ndarray:
-        """For each node: a ToR that has vanished for good."""
+        """For each node: whether it is a ToR that has vanished for good."""
         return np.asarray(self._has_vanished & self._has_stayed_away(now))
 
     def _has_stayed_away(self, now: float) -> np.ndarray:

@@ -98,12 +98,12 @@ class Flows:
         )
 
     def is_surely_random(self, node: int) -> bool:
-        """Whether it has taken just one probe of several repeats, or very many lost flows in a row have got through."""
+        """Whether the node took just one probe of several repeats, or very many lost flows in a row got through."""
         tally = self._tallies.get(node)
         return bool(tally and (tally.thinned >= LEAST_THINNED or tally.survived_in_a_row > LEAST_IN_A_ROW))
 
     def has_stopped_killing(self, node: int) -> bool:
-        """Whether it still loses probes, but their flows now all get through. The earlier deaths would outvote them."""
+        """Whether the node still loses, but those flows now all get through. Earlier deaths would outvote them."""
         tally = self._tallies.get(node)
         return bool(tally and tally.survived_in_a_row > LEAST_IN_A_ROW and tally.survived_at > tally.died_at + SILENT_S)
 
@@ -170,8 +170,8 @@ def _is_beyond_chance(tally: _Tally) -> bool:
 
 
 def _kills_flows_lately(tally: _Tally) -> bool:
-    """The earlier survivors may all be other faults', which were not yet known. Random loss would have gone on leaving
-    more of them than strays die."""
+    """Whether the latest repeats show that whole flows are being dropped. The earlier survivors may all be other
+    faults', which were not yet known. Random loss would have gone on leaving more of them than strays die."""
     died = sum(moment * MOMENT_S > tally.known_at for moment in tally.moments)
     return not tally.halved and died >= max(
         LEAST_EVENTS, 2 * tally.survived_since / (1 + WIDE_MARGIN * tally.is_so_lately)
@@ -225,7 +225,7 @@ def _is_in_view(loss, at):
 
 @inner
 def _is_halved(known, fault, row):
-    """Whether it lost one probe of the repeat, and the other came home or got further than missing copies explain."""
+    """Whether the fault lost one probe of a repeat, and the other got further than missing copies explain."""
     loss = row["loss"]
     seen_at = (loss["first_lost_after"] >> 1) + 1
     at = seen_at + (fault["mode"] == EATEN)
@@ -273,8 +273,8 @@ def _count_going_on(known, fault, rows, since, until):
 
 @kernel
 def _count(known, fault, rows, holes, since, until):
-    """Of the lost flows that it may have lost: how many passed when sent again, survived, were halved, were thinned
-    and died in view, as in `_Tally`; and on which link, and when, each of the rest died there."""
+    """Counts the lost flows that the fault may have lost: how many passed when sent again, survived, were halved, were
+    thinned and died in view, as in `_Tally`; and on which link, and when, each of the rest died there."""
     passed, survived, halved, in_view, died, stage = 0, 0.0, 0, 0, 0, int(fault["mode"] != EATEN)
     links, times, thinned = np.empty(len(rows), np.int64), np.empty(len(rows)), 0
     for number in range(len(rows) - 1, -1, -1):

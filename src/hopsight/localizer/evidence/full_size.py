@@ -92,7 +92,7 @@ class FullSizeLosses:
         return losses
 
     def _lead_on(self, peers: np.ndarray, tors: np.ndarray) -> np.ndarray:
-        """By peer and ToR: whether routing could send that rack's probes that way. A leaf gets none for another pod."""
+        """For each peer and ToR, whether routing could send that rack's probes that way."""
         uppers, rows = peers[:, None], len(self._ancestors)
         bits = self._ancestors[uppers.clip(max=rows - 1), tors >> 6] >> (tors & 63) & 1
         return np.asarray((uppers == tors) | ((uppers < rows) & (bits > 0)))

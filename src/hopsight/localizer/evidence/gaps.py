@@ -95,7 +95,8 @@ class Gaps:
         return np.asarray(RECENT_S * rates / np.diff(places.graph.sides)[sides].clip(1))
 
     def _is_still_sent_to(self, node: int, now: float) -> bool:
-        """A twin that was losing before, or that has stopped too, could be taking the same probes."""
+        """Whether the switches above still send routed probes to this silent one. A twin that was losing before, or
+        that has stopped too, could be taking the same probes."""
         graph, is_new, above = self._places.graph, node not in self.dead, self._facing(node, UPPER)
         margin = KNOWN_MARGIN if is_new else LEAST_EVENTS
         for sides in (above, self._facing(node, LOWER)):

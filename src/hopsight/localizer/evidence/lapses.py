@@ -22,7 +22,7 @@ NO_LAPSE: Lapse = -math.inf, -math.inf
 
 
 def has_probed(fabric: Fabric, baseline: Baseline) -> bool:
-    """Its racks' hosts; or, if they have none, by loopbacks."""
+    """Whether a report shows probes to its racks' hosts or, if the racks have none, loopbacks."""
     is_empty = fabric.is_empty_rack[fabric.first_tor + baseline.first_rack :][: len(baseline.racks)]
     return bool(baseline.hosts[:, SENT].any() or (len(baseline.loopbacks) and len(is_empty) and is_empty.all()))
 
@@ -39,7 +39,8 @@ class Lapses:
         self._copied_at: dict[str, float] = {}  # when each analyzer that gets copies last said so
 
     def hear_prober(self, prober: str, baseline: Baseline, now: float) -> None:
-        """A rack has a lapse if its prober was idle, deaf or silent, or if another prober has taken it over."""
+        """Notes the gaps in probing that a prober's report shows. A rack has a lapse if its prober was idle, deaf or
+        silent, or if another prober has taken it over."""
         self._idle_s[prober] += baseline.seconds if baseline.deaf else baseline.idle_s
         if not has_probed(self._fabric, baseline):
             return
@@ -53,7 +54,8 @@ class Lapses:
         self._probed_at[racks], self._probed_by[racks] = now, number
 
     def hear_analyzer(self, analyzer: str, has_copies: bool, now: float) -> None:
-        """The copies that were on their way to an analyzer that has failed are lost, whichever switch made them."""
+        """Notes a gap in the copies when an analyzer falls silent. The copies that were on their way to an analyzer
+        that has failed are lost, whichever switch made them."""
         for name, copied_at in list(self._copied_at.items()):
             if now - copied_at > MISSED_REPORTS_S:
                 self._of_copies = self._copied_at.pop(name), now
@@ -61,7 +63,8 @@ class Lapses:
             self._copied_at[analyzer] = now
 
     def last_at(self, node: int) -> Lapse:
-        """A ToR goes by its own rack. In its domain any rack's may be those that test a switch further up."""
+        """The latest gap in the probes or copies that test this switch. A ToR goes by its own rack. In its domain any
+        rack's may be those that test a switch further up."""
         rack, (since, until) = node - self._fabric.first_tor, self._of_any_rack[self._domain_of[node]]
         if 0 <= rack < len(self._of_rack):
             since, until = self._of_rack[rack].tolist()

@@ -77,7 +77,7 @@ BESIDE = np.dtype([(name, "f8") for name in ("links", "working", "lossy", "unset
 
 @kernel
 def find_cut_off(graph, links, troubled, side):
-    """As `Links.cut_off`, but a switch may be listed several times."""
+    """Finds the switches as `Links.cut_off` does, but may list one several times."""
     found, count = np.zeros(len(troubled), np.int64), 0
     for port in troubled:
         if side_of(graph, port) != side or not State.blocked.value <= links[port]["state"] <= State.shut.value:
@@ -202,8 +202,8 @@ def note_passed(links, ports, sent_at):
 
 @inner
 def _pinned_until(row):
-    """For a run of loopbacks that were all lost in one place: the first hop that they were not to leave by a pinned
-    link. For any other row, 0."""
+    """The first hop that a run of loopbacks, all lost in one place, was not to leave by a pinned link. For any other
+    row, 0."""
     loss = row["loss"]
     if loss["nic"] >= 0 or not is_placed(row) or loss["flags"] & (SCATTERED | TAIL | CORRUPTED):
         return 0
@@ -271,8 +271,9 @@ def _chance_unseen(graph, links, ancestors, missing, row):
 
 @inner
 def _note_dying(graph, is_bundle, links, ancestors, egress, missing, has_a_way, row):
-    """A routed run counts in equal shares for each troubled link that it may have taken; for a shut one only if there
-    is no other; and last of all for one on which loopbacks leave other copies than it did."""
+    """Counts a lost run against the troubled links on its way. A routed run counts in equal shares for each troubled
+    link that it may have taken; for a shut one only if there is no other; and last of all for one on which loopbacks
+    leave other copies than it did."""
     hop, tor = row["path"][row["seen_at"]], signed(row["path"][row["loss"]["outward_hops"]]["node"])
     node, side, last, choices, best = signed(hop["node"]), hop["way"] & 1, row["loss"]["last"] & 1, 0, 3
     if node == NONE:

@@ -56,8 +56,8 @@ from hopsight.topology.multipath import Multipath
 
 
 def _longest_gap_s(site: Site) -> float:
-    """Between two rounds in which the census visits a rack. It takes the NICs in turn, and shares its rate among the
-    classes of traffic, so with more classes it comes round less often."""
+    """The longest time between two rounds in which the census visits a rack. It takes the NICs in turn, and shares its
+    rate among the classes of traffic, so with more classes it comes round less often."""
     turn_s = site.classes * CENSUS_RUNS[0] / max(site.rates.census - site.rates.large_census, 1e-9)
     return 2 * SHUT_S + RECENT_S * max(math.ceil(min(turn_s, SILENT_S) / RECENT_S) - 2, 0)
 
@@ -99,7 +99,8 @@ class Links:
         self._retried_until: dict[int, float] = {}  # of those, the ones that may yet show that they came back dead
 
     def note_racks(self, look: messages.Evidence, rows: np.ndarray, sent_at: float) -> None:
-        """A stray reply that its ToR swallows does not show that the rack's replies go on."""
+        """Notes when each rack was last probed, reached and heard from. A stray reply that its ToR swallows does not
+        show that the rack's replies go on."""
         losses = rows["loss"][is_swallowed.py_func(rows["loss"])] if len(self.troubled) and len(rows) else ()
         tors = [loss["path"][loss["outward_hops"]] for loss in losses]
         tors += self.steady.keep_lone_replies(look, self.table, sent_at) if len(self.troubled) else []
@@ -160,8 +161,8 @@ class Links:
             self._dead, self._arriving = shares, self._multipath.arriving(shares)
 
     def review(self, tallies: np.ndarray, has_late_replies: np.ndarray, faults: np.ndarray, now: float) -> None:
-        """It clears the columns of `tallies` that it reads. `has_late_replies` is for each rack. `faults` is for each
-        node: the share of probes that it is known to drop with their copies."""
+        """Judges the troubled links, and clears the columns of `tallies` that it reads. `has_late_replies` is for each
+        rack. `faults` is for each node: the share of probes that it is known to drop with their copies."""
         self._inherit_shut(now)
         self._was_loud = (faults > GROSS_LOSS) | (self._was_loud & (faults > 0))
         first = np.where(self._unanswered_since > self._replied_at, self._unanswered_since, np.inf)
@@ -214,7 +215,7 @@ class Links:
                 self.table[name][ports] *= kept
 
     def _take_back_unseen(self, ports: np.ndarray, links: np.ndarray, now: float) -> None:
-        """That the mirrors have gone dark is known a few reviews after the first runs that they missed."""
+        """Takes back a link's death that rests on missing copies. Dark mirrors are known only a few reviews later."""
         is_dead = links["state"] == State.dead
         self._dead_since = {port: self._dead_since.get(port, now) for port in ports[is_dead].tolist()}
         is_new = np.isin(ports, [port for port, since in self._dead_since.items() if now - since < 2 * RECENT_S])
@@ -222,8 +223,9 @@ class Links:
         links["odds"][is_void] = links["dead_at"][is_void] = 0
 
     def take_over(self, were_off: list[int]) -> None:
-        """Beside a dead link, one is known to be shut only because it stopped first. To a new localizer both stopped
-        as it began. A switch that has come back dead meanwhile is found as any other is, by the routed probes."""
+        """Takes from the last localizer which switches were off. Beside a dead link, one is known to be shut only
+        because it stopped first. To a new localizer both stopped as it began. A switch that has come back dead
+        meanwhile is found as any other is, by the routed probes."""
         self.were_off = self._never_reached(sorted({*self.were_off, *were_off}))
 
     def retry(self, nodes: list[int], now: float) -> None:
@@ -251,7 +253,8 @@ class Links:
                 self.table["odds"][port] = -DEAD_ODDS
 
     def _note_bypassed(self, now: float) -> None:
-        """Links only look shut below a switch that ends no IP-in-IP, but then routed probes still come down them."""
+        """Notes the switches that routing really goes round. Links only look shut below a switch that ends no IP-in-IP,
+        but then routed probes still come down them."""
         graph, places, shut = self._site.graph, self._places, self.having(State.shut)
         self.is_bypassed[:] = False
         if len(down := shut[shut >= graph.sides[2 * graph.owner[shut] + 1]]):
@@ -260,9 +263,10 @@ class Links:
             self.is_bypassed[nodes] = RECENT_S * routed < 1
 
     def _are_eaten(self, ports: np.ndarray, links: np.ndarray) -> np.ndarray:
-        """A shut link takes no copy from its switch, and carries nothing the other way. These only seemed to stop
-        loopbacks, while a mirror lagged or was policed. Those are lost before the link, and as long as it is in doubt
-        they prove nothing. A switch that has copied some, and passes none, may end no IP-in-IP."""
+        """Whether each link's loopbacks really vanish inside its switch. A shut link takes no copy from its switch, and
+        carries nothing the other way. These only seemed to stop loopbacks, while a mirror lagged or was policed. Those
+        are lost before the link, and as long as it is in doubt they prove nothing. A switch that has copied some, and
+        passes none, may end no IP-in-IP."""
         graph, passed_at = self._site.graph, self.table["passed_at"]
         is_so = (links["eaten"] > EATEN_ODDS) & (links["state"] != State.dead)
         is_so &= passed_at[graph.far_port[ports]] > links["died_at"]
@@ -272,7 +276,7 @@ class Links:
         return is_so
 
     def _are_cut_off(self, nodes: np.ndarray) -> np.ndarray:
-        """From above, by dead switches or shut links."""
+        """Whether each node is cut off from above, by dead switches or shut links."""
         is_below_dead = (nodes < len(self._arriving)) & (self._arriving.take(nodes, mode="clip") < SMALL_SHARE)
         return np.asarray(is_below_dead | self.is_bypassed[nodes])
 
@@ -290,8 +294,9 @@ class Links:
         return [port for each in down for port in each[self._are_cut_off(graph.owner[each])].tolist()]
 
     def _die_with_the_others(self, ports: np.ndarray, links: np.ndarray, is_blocked: np.ndarray) -> np.ndarray:
-        """No routed probe can show whether such a link is dead. It is taken to be if it stops the detours that its
-        switch's other links pass, and had not stopped before its far end's other link died."""
+        """Whether each link that only a detour can test is dead like its neighbours. No routed probe can show whether
+        such a link is dead. It is taken to be if it stops the detours that its switch's other links pass, and had not
+        stopped before its far end's other link died."""
         graph, table, is_so = self._site.graph, self.table, np.zeros(len(ports), bool)
         is_down = graph.level[graph.peer[ports]] > graph.level[graph.owner[ports]]
         for at in np.flatnonzero(is_blocked & is_down & self._are_cut_off(graph.owner[ports])).tolist():
@@ -312,9 +317,10 @@ class Links:
     def _stopped_with_replies(
         self, ports: np.ndarray, links: np.ndarray, is_blocked: np.ndarray, has_late_replies: np.ndarray, now: float
     ) -> np.ndarray:
-        """Probes still reach the ToR, so its links are not all shut. Sound gear would need two causes to begin at
-        once: that it ends no more IP-in-IP, and that its hosts fall silent. Late replies cross those links too.
-        But a reply that came after all the loopbacks had stopped shows that there were two."""
+        """Whether each of a ToR's blocked links stopped just as its hosts' replies did. Probes still reach the ToR, so
+        its links are not all shut. Sound gear would need two causes to begin at once: that it ends no more IP-in-IP,
+        and that its hosts fall silent. Late replies cross those links too. But a reply that came after all the
+        loopbacks had stopped shows that there were two."""
         graph, died_at = self._site.graph, links["died_at"]
         upward = np.where(ports >= graph.sides[2 * graph.owner[ports] + 1], graph.far_port[ports], ports)
         tors = graph.owner[upward]
@@ -343,8 +349,9 @@ class Links:
     def _stop_again_with_replies(
         self, ports: np.ndarray, links: np.ndarray, has_late_replies: np.ndarray, now: float
     ) -> np.ndarray:
-        """The same for stops that are too short to outlast a stall. Loopbacks get into a ToR and none leaves it, and
-        just then no host answers. Two causes may begin together once, but they do not keep doing so."""
+        """Whether each ToR's links keep stopping together with its replies, in spells too short to outlast a stall.
+        Loopbacks get into a ToR and none leaves it, and just then no host answers. Two causes may begin together once,
+        but they do not keep doing so."""
         graph, first_tor, is_so = self._site.graph, self._site.fabric.first_tor, np.zeros(len(ports), bool)
         owners = graph.owner[ports]
         is_inside = (owners >= first_tor) & (owners < len(self._site.fabric)) & (links["deaths"] >= BLOCKING_DEATHS)
@@ -364,7 +371,7 @@ class Links:
     def _odds(
         self, ports: np.ndarray, links: np.ndarray, tallies: np.ndarray, faults: np.ndarray, now: float
     ) -> np.ndarray:
-        """Of the routed runs that have just died: if each link is dead, against what else is lost beside it."""
+        """The odds that each link is dead, by the routed runs that just died, against other losses beside it."""
         if not len(ports):
             return np.zeros(0)
         graph, fabric, places = self._site.graph, self._site.fabric, self._places
@@ -425,7 +432,7 @@ class Links:
         )
 
     def is_still_reached(self, node: int, now: float) -> bool:
-        """Whether it is a ToR that has gone on copying routed probes since the links to it died."""
+        """Whether the node is a ToR that has gone on copying routed probes since the links to it died."""
         ports = self.having(State.dead)
         died_at = self.table["died_at"][ports[self._site.graph.peer[ports] == node]]
         return bool(len(died_at) and self.reached_at[node] > max(died_at.max() + SHUT_S, now - SILENT_S))

@@ -126,7 +126,7 @@ def place_at(places, hop, slot):
 
 @inner
 def is_placed(row):
-    """Whether its copies say where it was lost."""
+    """Whether a probe's copies say where it was lost."""
     return not row["loss"]["flags"] & UNMARKED or row["loss"]["flags"] & DEAD_FLOW != 0
 
 

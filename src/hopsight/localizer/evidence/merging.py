@@ -25,7 +25,7 @@ class Merger:
         self._row_of = np.zeros(site.nodes * TALLIES, np.int32)  # scratch: all 0 between calls
 
     def merged(self, received: Letters) -> Letters:
-        """Each joined message stands in the place of its first part."""
+        """The messages, with those of one kind joined. Each joined message stands in the place of its first part."""
         if not self._together_s or len(received) < 2:
             return received
         groups = defaultdict[object, list](list)
@@ -37,7 +37,8 @@ class Merger:
         return [(group[0][0], self.joined([message for _, message in group])) for group in groups.values()]
 
     def joined(self, parts: Sequence[tuple]) -> tuple:
-        """A joined look runs from the first round's start to the last one's end."""
+        """One message with the contents of several. A joined look runs from the first round's start to the last one's
+        end."""
         if len(parts) == 1:
             return parts[0]
         if isinstance(parts[0], Boosted):
@@ -52,7 +53,7 @@ class Merger:
 
 @kernel
 def _summed(tallies, row_of):
-    """One row for each key."""
+    """Sums the tallies into one row for each key."""
     found, filled = np.empty_like(tallies), 0
     for tally in tallies:
         if not 0 <= tally["key"] < len(row_of):

@@ -84,8 +84,8 @@ class Mirrors:
             _add_to_span(tallies, self._by_span[slot])
 
     def misses_most(self) -> np.ndarray:
-        """For each switch. Outside a trial only a few small copies a second are due from it, and those would take many
-        seconds to outweigh the thousand that one look may have missed in a gap."""
+        """Whether each mirror misses too many copies. Outside a trial only a few small copies a second are due from it,
+        and those would take many seconds to outweigh the thousand that one look may have missed in a gap."""
         small, large = (self.shares[..., ANY_COPY] > self.lossy_share).T
         return large | (small & (self._mended < HEALTHY_ODDS))
 
@@ -103,12 +103,12 @@ class Mirrors:
         return np.asarray(_with_gaps(self.shares, self._by_span, self._spans, first, nodes))
 
     def copies_since(self, since: float, node: int) -> tuple[float, float]:
-        """Those that were due from it, and those that it missed, of probes sent since then; for SILENT_S at most."""
+        """The copies due from a switch and those that it missed, of probes sent since then; for SILENT_S at most."""
         due, missed = self._by_span[self._spans > int(since / SPAN_S), node, ANY_COPY].sum(axis=0).tolist()
         return due, missed
 
     def hear(self, copies: np.ndarray, now: float) -> None:
-        """While no copy came from any switch, none can be said to have stopped its mirror."""
+        """Notes who sent copies. While none came from any switch, none can be said to have stopped its mirror."""
         last_at = self.copied_at.max()
         if copies.any() and HEALTH_S < now - last_at < np.inf:
             self.working_at[self.working_at > last_at - 1.5 * HEALTH_S] += now - last_at - HEALTH_S
@@ -118,7 +118,7 @@ class Mirrors:
         _find_flickering(self._by_span, slots[np.argsort(self._spans[slots])], self.is_flickering)
 
     def take_over(self, were_working: np.ndarray, since: float) -> None:
-        """From another localizer, for the switches that have sent no copy `since` this one began."""
+        """Takes another localizer's word on the mirrors that have sent no copy `since` this one began."""
         self.working_at[: len(were_working)][were_working & np.isinf(self.copied_at[: len(were_working)])] = since
 
     def were_working(self) -> np.ndarray:
@@ -144,7 +144,8 @@ def _look_back(shares, by_span, spans, first, last, nodes, then):
 
 @kernel
 def _with_gaps(shares, by_span, spans, first, nodes):
-    """`shares` is copied only if one of the nodes had a gap, which is rare."""
+    """Each mirror's share of missed copies, at its worst for the nodes that had a gap. `shares` is copied only if one
+    of the nodes had a gap, which is rare."""
     found, is_copy = shares, False
     for node in nodes:
         worst = 0.0
@@ -172,7 +173,7 @@ def _find_flickering(by_span, slots, is_flickering):
 
 @hot
 def _note_passed(tallies, passed_at, sent_at, totals, sums, shares):
-    """It also starts to fetch what `_add` needs, which in a large fleet is seldom in the core's cache."""
+    """Notes when each switch last passed a probe, and prefetches what `_add` needs, which is seldom in the cache."""
     for tally in tallies:
         node, what = divmod(signed(tally["key"]), TALLIES)
         if 0 <= node < len(passed_at) and (what < DELIVERED or what == UNCOPIED):
@@ -184,8 +185,9 @@ def _note_passed(tallies, passed_at, sent_at, totals, sums, shares):
 
 @hot
 def _add(tallies, totals, sums, shares, in_view, is_flickering):
-    """Each share is of the last few copies, or of all in this look. So a whole comes before its part. Behind a mirror
-    that has stopped, only its neighbours' copies place losses, and all probes count; but not in one of its gaps."""
+    """Updates each mirror's share of missed copies from a look's tallies. Each share is of the last few copies, or of
+    all in this look. So a whole comes before its part. Behind a mirror that has stopped, only its neighbours' copies
+    place losses, and all probes count; but not in one of its gaps."""
     for is_part in range(2):
         for tally in tallies:
             node, what = divmod(signed(tally["key"]), TALLIES)
@@ -222,7 +224,7 @@ def _note_measured(tallies, measured_at, measured_since, sent_at):
 
 @hot
 def _note_mended(tallies, odds):
-    """A cumulative sum. A look's tallies are all added before it is bounded."""
+    """Adds to the running odds that each mirror works again. A look's tallies are all added before it is bounded."""
     for tally in tallies:
         node, what = divmod(signed(tally["key"]), TALLIES)
         if 0 <= node < len(odds) and what in (DUE, MISSED):
@@ -246,7 +248,7 @@ def _add_to_span(tallies, sums):
 
 @inner
 def chance_missing(shares, loss, point):
-    """That a probe which passed the point left no copy there. `shares` are its switch's, for its size."""
+    """The chance that a probe which passed the point left no copy there. `shares` are its switch's, for its size."""
     if loss["due"][point]:  # the rest of its run measures the mirror at that very moment
         share = (loss["missed"][point] + RUN / 2 * shares[LONE_COPY]) / (loss["due"][point] + RUN / 2)
         return min(1.0, COPY_MARGIN * max(share, shares[LONE_COPY]) + 1 / COPIES_KEPT)

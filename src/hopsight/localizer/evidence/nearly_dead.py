@@ -24,7 +24,7 @@ SPARED_FIRST, SPARED_OTHER, FIRST_OF_TWO, SECOND_OF_TWO = COLUMNS = range(4)
 
 class NearlyDead:
     def __init__(self, site: Site, mirrors: Mirrors, places: Places, is_so: np.ndarray, now: float) -> None:
-        """It keeps `is_so` up to date, for each node."""
+        """Keeps `is_so` up to date, for each node."""
         self._mirrors, self._places, self._is_so, self._reviewed_at = mirrors, places, is_so, now
         self._tors = slice(site.fabric.first_tor, len(site.fabric))
         self._lost = np.zeros(site.nodes)  # loopbacks that were last copied there, fading as those that passed do
@@ -36,7 +36,8 @@ class NearlyDead:
         _count(rows, self._lost, self._runs, self._swallowed)
 
     def review(self, now: float) -> None:
-        """Call it before `Links.review`, which clears the count of replies."""
+        """Updates which ToRs drop nearly everything. Call it before `Links.review`, which clears the count of
+        replies."""
         seconds, self._reviewed_at, tors = now - self._reviewed_at, now, self._tors
         lost, passed = self._lost[tors], self._mirrors.tallies[tors, LOOPED]
         first, other, first_of_two, second_of_two = self._runs[tors].T
@@ -53,7 +54,7 @@ class NearlyDead:
         self._runs *= math.exp(-seconds / ACTIVE_S)
 
     def _replies_passed_on(self, tor: int, now: float) -> float:
-        """Those that its leaves have lately copied. A stalled host's come one by one, and are not in REPLIED."""
+        """The ToR's replies that its leaves lately copied. A stalled host's come singly, and are not in REPLIED."""
         uplinks = self._places.of_port[ports_of(self._places.graph, tor, UPPER), 0] + LEAVING
         return RECENT_S * float(self._places.summed_rates(uplinks, PROBES, now, pinned=False).sum())
 

@@ -57,21 +57,22 @@ class Passages:
         self._nodes.add(rows["node"].copy())
 
     def of(self, node: int, since: float) -> np.ndarray:
-        """Those of that switch that were sent since then."""
+        """The rows for probes that crossed that switch and were sent since then."""
         rows = self._log.after(since)
         rows = rows.take(np.flatnonzero(self._nodes.since(self._log.end - len(rows)) == int(node)))
         return rows.compress(rows["sent_by"] >= since)
 
     @property
     def whole_since(self) -> float:
-        """Of earlier probes, some have been forgotten."""
+        """The time from which no probe has been forgotten."""
         return float(self._log.since(0)["at"][0]) if self._log.first else -np.inf
 
 
 @hot
 def _note_copies(tallies, copied, weights):
-    """A look's own copies count for most, since they are of the very probes that it tells of. Routed probes seldom
-    measure a mirror, but their large copies show that it does not leave those out."""
+    """Updates the share of probes that each mirror copies. A look's own copies count for most, since they are of the
+    very probes that it tells of. Routed probes seldom measure a mirror, but their large copies show that it does not
+    leave those out."""
     for step in (VOUCHED, DUE, MISSED):
         for tally in tallies:
             node, what = divmod(signed(tally["key"]), TALLIES)
@@ -89,7 +90,7 @@ def _note_copies(tallies, copied, weights):
 
 @inner
 def _share_copied_before(graph, copied, first, end, size):
-    """By the neighbours at those ports. A host makes no copy, so what comes from one may vanish unseen."""
+    """The share of probes that the neighbours at those ports copy. A host copies none, so they may vanish unseen."""
     share = 0.0
     for port in range(first, end):
         if graph.far_port[port] != NONE:
@@ -99,7 +100,7 @@ def _share_copied_before(graph, copied, first, end, size):
 
 @kernel
 def _of_tried(places, links, faults, copied, crossings, sent_by, now):
-    """See `messages.crossing_key`."""
+    """Picks the crossings of tried switches: see `messages.crossing_key`."""
     graph, cells, found, filled = places.graph, places.total.shape[1], np.empty(len(crossings), PASSAGE), 0
     for crossing in crossings:
         rest, cell = divmod(signed(crossing["key"]), cells)

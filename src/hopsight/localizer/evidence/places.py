@@ -48,7 +48,6 @@ class Places(Bundle):
     cables: np.ndarray  # and its members
 
     def own(self, node: int) -> np.ndarray:
-        """That node's part of `total`."""
         return self.total[self.first[node] : self.first[node + 1]]
 
     def forget(self, node: int) -> None:
@@ -210,7 +209,8 @@ def _expect_counts(places, place):
 
 @inner
 def _fetch_ahead(places, crossings, number):
-    """A large fleet's counts do not fit a core's cache, and waiting for them would be most of a localizer's work."""
+    """Prefetches the counts of the crossings that come next. A large fleet's counts do not fit a core's cache, and
+    waiting for them would be most of a localizer's work."""
     last, cells = len(crossings) - 1, places.total.shape[1]
     far = signed(np.uint32(crossings[min(number + 2 * AHEAD, last)]["key"]) // np.uint32(4 * cells))
     expect(places.graph.owner, far)

@@ -55,14 +55,15 @@ NOTICED = HEAVY / 4  # measured: loss of 5% reads as about 3%. A notice must als
 
 
 class Kind(NamedTuple):
-    """Of traffic."""
+    """A kind of traffic."""
 
     traffic: int  # a class, or ANY
     is_large: bool  # or of any size
 
     @property
     def needs_loopbacks(self) -> bool:
-        """Whether only they can show that it passes: replies are small, and copies are not counted by class."""
+        """Whether only loopbacks can show that this kind passes: replies are small, and copies are not counted by
+        class."""
         return self.is_large and self.traffic != ANY
 
     def has(self, cells: np.ndarray) -> np.ndarray:
@@ -94,7 +95,7 @@ class Outage:
 
 @dataclass
 class Traffic:
-    """One kind, in one pod. Each time is the middle of a round, so it does not matter in which order they are told."""
+    """One kind of traffic in one pod. Each time is a round's middle, so the order of the news does not matter."""
 
     passes: list[float] = field(default_factory=list)
     stops: list[Stop] = field(default_factory=list)
@@ -174,7 +175,8 @@ class Pods:
         return not kind.needs_loopbacks
 
     def _find_outages(self, pod: int, kind: Kind, traffic: Traffic, now: float) -> None:
-        """Each lies between two rounds in which probes passed, or after the last."""
+        """Notes the spells in which a whole pod passed nothing. Each lies between two rounds in which probes passed, or
+        after the last."""
         passes, tors, between = traffic.passes, self._tors[pod], defaultdict[int, list[Stop]](list)
         for stop in sorted(stop for stop in traffic.stops if stop.is_whole):
             number = bisect_left(passes, stop.at - SAME_ROUND_S)
@@ -203,7 +205,8 @@ class Pods:
     def _find_heavy_loss(
         self, pod: int, kind: Kind, traffic: Traffic, seconds: float, now: float, can_tell: bool
     ) -> None:
-        """Nearly all its ToRs lose much, and no leaf is spared. Only routed probes count: policers take loopbacks."""
+        """Notes heavy loss of a whole pod, where nearly all its ToRs lose much and no leaf is spared. Only routed
+        probes count: policers take loopbacks."""
         tors, nodes = self._tors[pod], np.append(self._tors[pod], self._leaves[pod])
         rates = self._routed_down(nodes, kind, now)
         traffic.crossed = traffic.crossed * math.exp(-seconds / FADE_S) + seconds * rates
@@ -234,7 +237,7 @@ class Pods:
     def _compare_leaves(
         self, leaves: np.ndarray, rates: np.ndarray, traffic: Traffic, stops: list[Stop], seconds: float, now: float
     ) -> None:
-        """Only by the losses of an unbroken time in which each carried as many probes, and its mirror worked."""
+        """Finds leaves that lose more than the best, over an unbroken time of equal load and working mirrors."""
         is_copied = self._mirrors.shares[leaves, :, ANY_COPY].max() <= LOSSY_MIRROR
         is_copied &= self._mirrors.copied_at[leaves].min() > now - TOLD_S
         if not is_copied or rates.min() < LARGE_SHARE * rates.max():
@@ -249,7 +252,7 @@ class Pods:
                 self.worse_leaves += [leaf] * _loses_more(stops, leaf, int(leaves[best]), max(rate / rates[best], 1))
 
     def _routed_down(self, nodes: np.ndarray, kind: Kind, now: float) -> np.ndarray:
-        """A second, through each."""
+        """The routed probes a second that go down through each of those switches."""
         rates = self._places.rates(self._places.first[nodes] + WAY + DOWN, now)[..., PROBES]
         return np.asarray(rates @ (kind.has(self._cells) & (self._cells & PINNED == 0)))
 
@@ -278,7 +281,7 @@ class Pods:
 
 
 def _loses_more(stops: list[Stop], leaf: int, other: int, times_the_probes: float) -> bool:
-    """Beyond chance and beyond what their mirrors may differ by, and not only on its link to one ToR."""
+    """Whether a leaf loses more than the other, beyond chance and what mirrors differ by, and not only to one ToR."""
     weights = {leaf: 1.0, other: -times_the_probes / (1 - LOSSY_MIRROR)}
     tors = np.unique([stop.tor for stop in stops], return_inverse=True)[1]
     terms = np.array([stop.probes * weights.get(stop.leaf, 0) for stop in stops])

@@ -104,8 +104,9 @@ class Policers:
         _count(self._lost, self._mirrors.shares, rows)
 
     def add_shadows(self, rows: np.ndarray) -> None:
-        """Shadows may overrun a policer that no marked probe meets. No copy shows where, so it is taken to be at their
-        rack or where they turn for home: whichever switch polices them then gets fewer."""
+        """Counts the lost shadows that look like a policer's drops. Shadows may overrun a policer that no marked probe
+        meets. No copy shows where, so it is taken to be at their rack or where they turn for home: whichever switch
+        polices them then gets fewer."""
         rows = rows.compress((rows["fate"] == END) | (rows["fate"] == LONE))
         turns, is_routed = rows["path"][np.arange(len(rows)), rows["hops"] // 2], rows["nic"] >= 0
         is_once = rows["hops"] == 2 * self._site.graph.level[turns] + 1
@@ -115,22 +116,23 @@ class Policers:
         np.add.at(self._lost, where, is_routed | is_once)
 
     def hear(self, analyzer: str, copies: np.ndarray, now: float | None = None) -> None:
-        """A busy analyzer's reports come late, and are of a longer time. A dead one's copies go to the others."""
+        """Notes how many copies a second an analyzer gets from each switch. A busy analyzer's reports come late, and
+        are of a longer time. A dead one's copies go to the others."""
         at = self._reviewed_at if now is None else now
         seconds = min(max(at - self._heard_at.get(analyzer, at), HEALTH_S), 2 * HEALTH_S)
         self._copies[analyzer], self._heard_at[analyzer] = copies / seconds, at
         self._copies = {name: it for name, it in self._copies.items() if at - self._heard_at[name] < 2 * HEALTH_S}
 
     def note_policing(self, switch: int) -> None:
-        """It takes whole runs, as one does that is far overrun."""
+        """Notes that a switch takes whole runs of loopbacks, as a policer does that is far overrun."""
         self._lost[LOOPBACKS, switch, TAILS] = LEAST_EVENTS + 2 * self._lost[LOOPBACKS, switch, OTHERS]
         self._tails_before[LOOPBACKS, switch] = self._lost[LOOPBACKS, switch, TAILS]
         self._takes_whole[LOOPBACKS, switch] = True
 
     def note_overrun(self, switch: int, loss: float, now: float, repeated: float = math.inf) -> bool:
-        """For a suspect that seems to lose that share. Its mirror can be so overrun that no run shows a tail. If it
-        passes many copies and misses more, it is taken to be policed. Returns whether the repeats of what it loses
-        help to overrun it. Those are then cut in the whole fleet, at the cost of its coverage. So a cut begins only if
+        """Notes that a suspect seems to lose that share. Its mirror can be so overrun that no run shows a tail. If it
+        passes many copies and misses more, it is taken to be policed. Returns whether the repeats of what it loses help
+        to overrun it. Those are then cut in the whole fleet, at the cost of its coverage. So a cut begins only if
         enough lost probes a second are in fact being `repeated` through it."""
         if (missing := self._mirrors.shares[switch, :, ANY_COPY].min()) < 1 / 2:
             return False
@@ -147,13 +149,13 @@ class Policers:
         return True
 
     def note_refusing(self, switches: list[int], now: float) -> None:
-        """They let so few loopbacks through that no run shows a tail."""
+        """Notes switches that let so few loopbacks through that no run shows a tail."""
         self.limits[LOOPBACKS, switches], self.policed_at[LOOPBACKS, switches] = LEAST_LIMITS[LOOPBACKS], now
         self._growth[LOOPBACKS, switches], self._most[LOOPBACKS, switches] = LIMIT_GROWTH[0], 0
 
     def forget_refusal(self, switch: int, ended_by: float, now: float) -> None:
-        """For a switch whose own fault took nearly all loopbacks, if it had stopped refusing them by then. With the
-        least limit it would get none for a minute, and they may be all that can show it mended."""
+        """Drops the limit of a switch whose own fault took nearly all loopbacks, if it had stopped refusing them by
+        then. With the least limit it would get none for a minute, and they may be all that can show it mended."""
         is_least = self.limits[LOOPBACKS, switch] <= TEST_RATE
         if is_least and self.policed_at[LOOPBACKS, switch] < min(ended_by, now - RECENT_S):
             self.limits[LOOPBACKS, switch] = np.inf
@@ -163,7 +165,7 @@ class Policers:
         self.limits[LOOPBACKS, nodes], self.dropping_at[LOOPBACKS, nodes] = np.inf, -np.inf
 
     def review(self, now: float) -> None:
-        """It clears the mirrors' tallies that it reads."""
+        """Updates the limits, and clears the mirrors' tallies that it reads."""
         seconds, self._reviewed_at, lost, tallies = now - self._reviewed_at, now, self._lost, self._mirrors.tallies
         by_chance = STRAY_SHAPE + self._mirrors.shares[:, 0, LONE_COPY] ** 2
         for column, what, share in ((TAILS, CUT_SHORT, 1), (OTHERS, ENDINGS, by_chance)):
@@ -202,9 +204,10 @@ class Policers:
         self._tails_before[:], self._looped_before[:] = lost[..., TAILS], tallies[:, LOOPED]
 
     def _expect_limits(self, now: float) -> None:
-        """It takes an overrun to learn a mirror's limit, which spoils its trial's count, and one reading may be far
-        out. But the switches of a level are mostly set up alike. So each is expected to pass what the policed ones do,
-        unless it has shown otherwise, or as many passed more. A few of those do not outweigh its own reading."""
+        """Guesses the limits of mirrors that have not been overrun. It takes an overrun to learn a mirror's limit,
+        which spoils its trial's count, and one reading may be far out. But the switches of a level are mostly set up
+        alike. So each is expected to pass what the policed ones do, unless it has shown otherwise, or as many passed
+        more. A few of those do not outweigh its own reading."""
         most, levels = self._most_copies, self._site.fabric.level
         is_known = np.isfinite(self.limits[COPIES, : len(most)])
         most[self.met_at[COPIES, : len(most)] == now] = 0  # its policer may be new
@@ -218,7 +221,7 @@ class Policers:
                 self._expected[np.flatnonzero(is_there & ~is_beyond & ~has_own)] = usual
 
     def _bound_loopbacks(self, overrun: np.ndarray, seconds: float, now: float) -> None:
-        """Those switches pass no more than the marked loopbacks that they just did, and all of the baseline's."""
+        """Limits those switches to the marked loopbacks that they have just passed, and all of the baseline's."""
         marked = (self._mirrors.tallies[overrun, LOOPED] - self._looped_before[overrun]) / seconds
         marked += self.shadows.passing(now)[0, overrun]
         most = np.maximum(marked + self._baselines.looped[overrun], LEAST_LIMITS[LOOPBACKS] / LIMIT_SHARE)
@@ -226,7 +229,8 @@ class Policers:
         self.limits[LOOPBACKS, overrun] = np.minimum(self.limits[LOOPBACKS, overrun], LIMIT_SHARE * most)
 
     def _adjust(self, is_policing: np.ndarray, seconds: float, now: float) -> None:
-        """The most that has passed is a bound from below. A limit grows only as far as a little over that."""
+        """Adjusts each policer's estimated limit. The most that has passed is a bound from below. A limit grows only as
+        far as a little over that."""
         nodes = np.flatnonzero((is_policing | np.isfinite(self.limits)).any(axis=0))  # few, in a large fleet
         is_policing, limits, least = is_policing[:, nodes], self.limits[:, nodes], self._least[:, nodes]
         most, growth, policed_at = self._most[:, nodes], self._growth[:, nodes], self.policed_at[:, nodes]

@@ -35,8 +35,8 @@ SURE_DEATHS = 4  # chosen: with so many runs lost in a row on its next link, a l
 
 @inner
 def _note_any_link(places, links, hop, probed, now):
-    """For a hop whose way out is not known, in the slot of that port: what all its links would carry if each carried no
-    more loopbacks than the least. Loopbacks may be going round the very link that is at fault."""
+    """Fills the port's slot for a hop whose way out is not known, with what all its links would carry if each carried
+    no more loopbacks than the least. Loopbacks may be going round the very link that is at fault."""
     counts, first = probed[BY_PORT + LEAVING], places.graph.sides[2 * hop["node"] + (hop["way"] & 1)]
     ports, least_probes, least_runs = width(places.graph, hop["node"], hop["way"] & 1), np.inf, np.inf
     for port in range(first, first + ports):

@@ -40,7 +40,7 @@ class StarvedRacks:
         return [tor for tor in tors if least_s < self._until[tor] - self._since[tor] <= most_s]
 
     def review(self, now: float) -> None:
-        """One that was found stays so until it copies such a probe again."""
+        """A rack that was found starved stays so until it copies such a probe again."""
         self._watched = {tor for tor in self._watched if self._reached_at[tor] < self._since[tor]}
         self.tors &= self._watched
         self.untested = []

@@ -97,7 +97,7 @@ class Twins:
         return bool(now - self.stopped_at[second] < SILENT_S or (is_still_dead and dying < BOTH_DEAD * passed))
 
     def _keep_first_claim(self, pair: Pair) -> None:
-        """If one of them is known to have died first, routing goes round none of its links. One may seem avoided, since
+        """Keeps the links of a twin that is known to have died first from seeming avoided. One may seem avoided, since
         its deaths are told of late, and all later ones would then be put on the second switch."""
         if len(self._may_be_off[pair]) == 1:
             table, ports = self._links.table, self._links_down_to([sum(pair) - self._may_be_off[pair][0]])
@@ -105,8 +105,9 @@ class Twins:
             table["odds"][ports] = table["odds"][ports].clip(min=0)
 
     def _judge_afresh(self, now: float) -> None:
-        """The deaths that made a switch's links read as dead may all have been its twin's. So once either is back
-        they are forgotten, with those that are still to be told of."""
+        """Resets the evidence on the links of two switches that stopped together, once one is back. The deaths that
+        made a switch's links read as dead may all have been its twin's. So once either is back they are forgotten, with
+        those that are still to be told of."""
         graph, table = self._site.graph, self._links.table
         for pair in self.in_doubt:
             if not self.stopped_at.keys() >= {*pair}:

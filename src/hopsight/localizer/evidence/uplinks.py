@@ -18,7 +18,7 @@ from hopsight.topology.graph import NONE, UPPER, first_tor_of, ports_of
 
 
 class Way(NamedTuple):
-    """Out of a switch."""
+    """A way out of a switch."""
 
     node: int
     side: int

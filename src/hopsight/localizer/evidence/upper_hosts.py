@@ -40,8 +40,8 @@ class UpperHosts:
         return sums
 
     def odds_for(self, fault: np.void, now: float) -> float:
-        """That a switch loses what it sends down, against all the switches below it doing so alike. Only the first
-        would take its own hosts' probes too. Those could have a fault of their own, which limits the odds."""
+        """The odds that a switch loses what it sends down, against all the switches below it doing so alike. Only the
+        first would take its own hosts' probes too. Those could have a fault of their own, which limits the odds."""
         node, rate = int(fault["node"]), float(fault["rate"])
         is_downward = fault["place"] - self._places.first[node] in (WAY + DOWN, SIDE + 2 * LEAVING + LOWER)
         if node not in self._heard or fault["mode"] != SHOWN or not is_downward:

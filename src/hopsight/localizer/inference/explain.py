@@ -41,8 +41,8 @@ def _row(mixture, at):
 
 @inner
 def _ceiling(mixture, used, rates, growth, most):
-    """No counts can score more. Were each row's rate raised by the most that any of its causes is about to grow, no
-    cause would gain by growing: that is a solution of the dual problem."""
+    """An upper bound on the score of any counts. Were each row's rate raised by the most that any of its causes is
+    about to grow, no cause would gain by growing: that is a solution of the dual problem."""
     ceiling = 0.0
     for row in range(len(rates)):
         most[row] = 1.0
@@ -108,7 +108,7 @@ def _most_gain(mixture, cause, shares):
 
 @hot
 def gain_of(mixture, cause, rates):
-    """What adding it would gain if no other cause gave way, and its count then."""
+    """What adding the cause would gain if no other cause gave way, and its count then."""
     count = 1e6
     _pay_for_gain(mixture, cause)
     for _ in range(4):
@@ -238,10 +238,10 @@ def _take_over(mixture, counts):
 
 @kernel
 def compare(mixture, crowding):
-    """By how much the best explanation with cause 0 beats the best without it; the counts of the two; and each row's
-    rate in the first. Each is a start for the other, so that they differ only where cause 0 matters. If the work
-    runs out, a better explanation without it may have been missed, so it beats none. The more `crowding`, the
-    fewer starts are tried."""
+    """Returns by how much the best explanation with cause 0 beats the best without it; the counts of the two; and each
+    row's rate in the first. Each is a start for the other, so that they differ only where cause 0 matters. If the work
+    runs out, a better explanation without it may have been missed, so it beats none. The more `crowding`, the fewer
+    starts are tried."""
     with_it, own = np.zeros(len(mixture.costs)), gain_of(mixture, 0, mixture.floors)[1] + 1e-9
     best_without, without = grow(mixture, with_it, MOST_CAUSES), with_it.copy()
     with_it[0] = own

@@ -29,8 +29,8 @@ NEAR_BACKGROUND = 15 * BACKGROUND  # derived: above it, four steps bring the odd
 
 @inner
 def hop_hit(places, fault, row):
-    """The hop at which the fault is likeliest to have lost it, or NONE. A hop counts if it is next to the last copy, or
-    if all between are known and their mirrors were working."""
+    """The hop at which the fault is likeliest to have lost the probe, or NONE. A hop counts if it is next to the last
+    copy, or if all between are known and their mirrors were working."""
     best, weight, mode = NONE, NEGLIGIBLE, fault["mode"]
     for at in near_hops(row):
         hop = row["path"][at]

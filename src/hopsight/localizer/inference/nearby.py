@@ -33,11 +33,13 @@ LEAST_RIVAL_SHARE = 0.25  # chosen: a far rival that could have had fewer of a s
 
 
 def samples_near(known: Known, node: int, logged: np.ndarray, overrun_at: np.ndarray) -> Iterator[np.ndarray]:
-    """Each has at most ENOUGH losses of each kind from each switch, which then stand for several.
+    """Samples of the losses that bear on this switch. Each has at most ENOUGH losses of each kind from each switch,
+    which then stand for several.
 
     Where mirrors miss copies, every loss in the fabric may be anybody's. A small sample then comes first, which is
     enough to see that they are others'. It is too lumpy to rule those out, so a proof must rest on the last.
-    `overrun_at` is when each node's policer of IP-in-IP last was."""
+    `overrun_at` is when each node's policer of IP-in-IP last was.
+    """
     crowding = crowding_of(len(known.faults))
     picked, kinds, is_beside = _pick(known, node, logged, overrun_at, crowding)
     # In a large fleet dozens of switches bear on one, and a few losses of each kind must do for those.
@@ -168,7 +170,8 @@ def _pick(known, node, rows, overrun_at, crowding):
 
 @kernel
 def _sample(numbers, kinds, most):
-    """`most` is, for each row, how many of its kind to keep."""
+    """An even sample of each kind of loss, and how many each one stands for. `most` is, for each row, how many of its
+    kind to keep."""
     order, stands_for, start = np.argsort(kinds, kind="mergesort"), np.zeros(len(numbers)), 0
     for stop in range(1, len(order) + 1):
         if stop == len(order) or kinds[order[stop]] != kinds[order[start]]:

@@ -89,8 +89,8 @@ def _on_whole_side(places: Places, fault: np.void) -> np.void:
 
 
 def do_top_switches_lose_alike(evidence: Evidence, fault: np.void, now: float) -> bool:
-    """For a loud fault on a top switch's links to the probers: whether no other top switch has been shown to fare
-    better or worse on its own. Then the probers themselves would lose just the same probes."""
+    """Whether no other top switch is shown to fare better or worse on its links to the probers than this loud one. Then
+    the probers themselves would lose just the same probes."""
     places, node = evidence.places, int(fault["node"])
     tops = np.flatnonzero((evidence.site.fabric.level == 0) & domain_at(evidence.site.fabric, node).has_switch)
     is_other = evidence.mirrors.is_heard(now)[tops] & evidence.can_loop[tops] & (tops != node)
@@ -112,10 +112,9 @@ def do_top_switches_lose_alike(evidence: Evidence, fault: np.void, now: float) -
 
 
 def odds_of_hidden_links(evidence: Evidence, weighing: Weighing, now: float) -> float:
-    """For a fault on one link, where each other link of that side leads to a switch that sends no copies, or that
-    loses about as much itself. What those links lose cannot count against this switch. These are the odds that each
-    loses more than its far end's other links do, by about as much as the one link: 0 while that is not known, and less
-    if it is not so."""
+    """The odds that each other link on the side of a faulty one loses more than its far end's other links do, by about
+    as much: 0 while that is not known, and less if it is not so. It is for links that lead to switches that send no
+    copies, or lose about as much themselves, since what those lose cannot count against this switch."""
     graph, places, fault, links = evidence.site.graph, evidence.places, weighing.fault, evidence.links.table
     if not (others := hidden_links(evidence, fault, now)):
         return -math.inf
@@ -135,7 +134,7 @@ def odds_of_hidden_links(evidence: Evidence, weighing: Weighing, now: float) -> 
 
 
 def odds_of_unlike_shares(here: float, expected: float, there: float) -> float:
-    """That a link and its far end's other links lose at different rates. The counts are as from `beside_far_end`."""
+    """The odds that a link and its far end's other links lose at different rates, by `beside_far_end`'s counts."""
     share, seen = here / (here + expected + 1e-6), here / (here + there + 1e-9)
     return here * math.log(seen / share) + there * math.log((1 - seen) / (1 - share))
 
@@ -143,7 +142,7 @@ def odds_of_unlike_shares(here: float, expected: float, there: float) -> float:
 def _odds_of_excess(
     evidence: Evidence, fault: np.void, port: int, lost: float, logged: np.ndarray, now: float
 ) -> float:
-    """That the link loses as much as the fault does on top of its far end's known loss, against that loss alone."""
+    """The odds that the link loses as much as the fault does on top of its far end's known loss, against that alone."""
     places = evidence.places
     if (
         probed_by(places, on_port(places, fault, port, fault["slot"] & 1)) * fault["rate"]
@@ -160,7 +159,7 @@ def _odds_of_excess(
 
 
 def has_twins(graph: Graph, port: int) -> bool:
-    """Whether its switch has other links on that side."""
+    """Whether the port's switch has other links on that side."""
     return len(ports_of(graph, graph.owner[port], side_of.py_func(graph, port))) > 1
 
 
@@ -184,10 +183,10 @@ def hidden_links(evidence: Evidence, fault: np.void, now: float) -> list[int]:
 
 @kernel
 def beside_far_end(graph, links, fault, port, logged, now, least_share):
-    """Of loopbacks that the fault would hit: the losses on the link at that port; the fewest that as bad a far end
-    would have had on its other links; those that it had; and the link's lost probes, fading. A fault may be of one
-    way through the far end, so the first three are of that way alone by which the link loses most. A link's
-    probes are not counted by way, so they are of the moments in which that way had `least_share` of its side's."""
+    """Counts loopbacks that the fault would hit: the losses on the link at that port; the fewest that as bad a far end
+    would have had on its other links; those that it had; and the link's lost probes, fading. A fault may be of one way
+    through the far end, so the first three are of that way alone by which the link loses most. A link's probes are not
+    counted by way, so they are of the moments in which that way had `least_share` of its side's."""
     far_port, lately, (here, expected, there) = graph.far_port[port], 0.0, np.zeros((3, WAYS))
     stage, mode = (LEAVING, SHOWN) if fault["mode"] == EATEN else (ENTERING, EATEN)
     for row in logged:
@@ -267,8 +266,8 @@ def _lost_apart(known, accused, numbers, logged, now):
 
 @kernel
 def _share_lost(places, accused, hop, mode, lost, now):
-    """At that hop's switch, apart from its link to the accused: of probes of the hop's way, class and size, or of all
-    its probes if that is more. 0 unless it is loud."""
+    """The share lost at that hop's switch, apart from its link to the accused: of probes of the hop's way, class and
+    size, or of all its probes if that is more. 0 unless it is loud."""
     stage, cell, most = LEAVING if mode == SHOWN else ENTERING, signed(hop["cell"]), 0.0
     has_link = hop["ports"][stage] != NONE and places.graph.peer[hop["ports"][stage]] == accused
     link = signed(place_at(places, hop, BY_PORT + stage)) if has_link else signed(NONE)

@@ -80,8 +80,8 @@ def _lost_shadows(evidence: Evidence, node: int) -> tuple[int, int]:
 
 
 def _takes_routed_runs_too(evidence: Evidence, weighing: Weighing) -> bool:
-    """Whether it takes at least half as large a share of routed runs as of loopbacks. That is not asked of one that
-    takes most loopbacks, since a policer that does so cuts few runs either."""
+    """Whether the fault takes at least half as large a share of routed runs as of loopbacks. That is not asked of one
+    that takes most loopbacks, since a policer that does so cuts few runs either."""
     losses, (routed, loopbacks) = weighing.rows["loss"], routed_and_looped(evidence.places, weighing.fault)
     is_routed = losses["nic"] >= 0
     share = losses["runs"] @ ~is_routed / max(loopbacks, 1)

@@ -18,7 +18,7 @@ RANDOM, OUTAGE, FLOWS, QUEUE, POLICER, ANY_FAULT, ANYTHING = range(PATTERNS := 7
 
 @step
 def unit_of(pattern, is_pinned):
-    """What its losses are independent in."""
+    """The unit in which that pattern's losses are independent."""
     return RUNS if pattern == OUTAGE or (pattern == FLOWS and not is_pinned) else PROBES
 
 

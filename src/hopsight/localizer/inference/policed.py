@@ -17,7 +17,7 @@ from hopsight.topology.routes import ROUTED_HOME
 
 
 def fits_a_policer(losses: np.ndarray) -> np.ndarray:
-    """One takes only loopbacks, from some probe of their run to its end."""
+    """A policer takes only loopbacks, from some probe of their run to its end."""
     return (losses["nic"] < 0) & (losses["flags"] & (SCATTERED | CORRUPTED) == 0)
 
 
@@ -29,14 +29,15 @@ def may_be_policers(evidence: Evidence, rows: np.ndarray) -> np.ndarray:
 
 
 def may_be_policed_further_on(evidence: Evidence, rows: np.ndarray) -> np.ndarray:
-    """The same at a later switch, which it may well have reached unseen, since the mirrors between were overrun."""
+    """Whether a policer at a later switch may have taken each loss. The probe may have got there unseen, since the
+    mirrors between were overrun."""
     path = rows["path"]
     is_there = np.isfinite(evidence.policers.limits[LOOPBACKS, path["node"]]) & (path["weights"][..., SHOWN] > 0.5)
     return fits_a_policer(rows["loss"]) & is_there.any(axis=1)
 
 
 def is_like_an_overrun_policer(losses: np.ndarray) -> bool:
-    """It takes most runs whole. But it spends each token as it comes, so it may spare only the second of a pair."""
+    """Whether most runs are taken whole. A policer spends each token as it comes, so may spare a pair's second."""
     is_stray = (losses["nic"] < 0) & (losses["arrived"] == 2) & (losses["flags"] & SCATTERED > 0)
     is_mostly_whole = 2 * losses["probes"] @ (losses["together"] == losses["arrived"]) > losses["probes"].sum()
     return bool(is_mostly_whole and is_like_a_policer(losses[~is_stray]))
@@ -48,8 +49,8 @@ def is_like_a_policer(losses: np.ndarray) -> bool:
 
 
 def takes_only_some_flows(evidence: Evidence, weighing: Weighing) -> bool:
-    """Whether its loopbacks were routed home, and no pinned ones were lost where they were, nor the ends of any runs.
-    A bundle's member takes them so. A policer cannot tell the two kinds apart, and runs dry in mid-run."""
+    """Whether the fault's loopbacks were routed home, and no pinned ones were lost where they were, nor the ends of any
+    runs. A bundle's member takes them so. A policer cannot tell the two kinds apart, and runs dry in mid-run."""
     rows = take(weighing.rows, (weighing.rows["loss"]["nic"] == ROUTED_HOME) & (weighing.shares > 0.5))
     if len(rows) < LEAST_EVENTS:
         return False
@@ -62,7 +63,8 @@ def takes_only_some_flows(evidence: Evidence, weighing: Weighing) -> bool:
 
 
 def may_be_policed(evidence: Evidence, weighing: Weighing, now: float) -> bool:
-    """Policers below a switch cannot have taken what it ate from above, so enough of those losses may do alone."""
+    """Whether a policer may have taken the fault's losses. Policers below a switch cannot have taken what it ate from
+    above, so enough of those losses may do alone."""
     is_eaten, is_sure = weighing.fault["mode"] == EATEN, weighing.shares > SURE
     if takes_only_some_flows(evidence, weighing):
         return False
@@ -77,7 +79,7 @@ def may_be_policed(evidence: Evidence, weighing: Weighing, now: float) -> bool:
 
 
 def _may_be_policed_at(evidence: Evidence, weighing: Weighing, rows: np.ndarray, now: float) -> bool:
-    """At the switches that last copied those losses; or, if only loopbacks are lost, at its neighbours."""
+    """Whether a policer may be where the losses were last copied or, for loopbacks, at the suspect's peers."""
     nodes, events = rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]], rows["loss"]["events"]
     is_limited = np.isfinite(evidence.policers.limits[LOOPBACKS])
     graph = evidence.site.graph
@@ -94,8 +96,8 @@ def _may_be_policed_at(evidence: Evidence, weighing: Weighing, rows: np.ndarray,
 
 
 def is_padded(evidence: Evidence, weighing: Weighing) -> bool:
-    """Much of what it lost may be its own known policer's, and routed probes lose far less. Those then show some
-    other cause, such as a full queue, and not that the loopbacks were a fault's."""
+    """Whether much of what the suspect lost may be its own known policer's, and routed probes lose far less. Those then
+    show some other cause, such as a full queue, and not that the loopbacks were a fault's."""
     fault, losses = weighing.fault, weighing.rows["loss"]
     if np.isinf(evidence.policers.limits[LOOPBACKS, fault["node"]]) or fault["pattern"] != RANDOM:
         return False
@@ -108,9 +110,9 @@ def is_padded(evidence: Evidence, weighing: Weighing) -> bool:
 
 
 def _drops_copied_ones_too(evidence: Evidence, weighing: Weighing) -> bool:
-    """For a switch that seems to eat loopbacks. A burst that empties its policer of IP-in-IP goes on to empty its
-    mirror's. Those that passed were all copied, so the mirror reads sound, and the rest of the burst seems eaten. Only
-    the ones between, which it copied and then dropped, tell of that."""
+    """Whether a switch that seems to eat loopbacks also drops some that it has copied. A burst that empties its policer
+    of IP-in-IP goes on to empty its mirror's. Those that passed were all copied, so the mirror reads sound, and the
+    rest of the burst seems eaten. Only the ones between, which it copied and then dropped, tell of that."""
     logged = evidence.log.since(0)
     logged = logged[np.searchsorted(logged["at"], weighing.rows["at"][0]) :]
     losses, last = logged["loss"], logged["path"][np.arange(len(logged)), logged["seen_at"]]

@@ -166,7 +166,7 @@ def list_rivals(places, fault, rows, chances):
 
 @kernel
 def _by_key(entries):
-    """A radix sort, since NumPy's would take longer than making the entries."""
+    """The entries sorted by key. It is a radix sort, since NumPy's would take longer than making them."""
     order, spare, most = np.empty(len(entries), np.int64), np.empty(len(entries), np.int64), 0
     for number, entry in enumerate(entries):  # each key, with its entry's number below it
         order[number], most = entry["key"] << NUMBER_BITS | number, max(most, entry["key"])

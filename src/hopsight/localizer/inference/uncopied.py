@@ -38,7 +38,7 @@ def set_aside(known: Known, fault: np.void, rows: np.ndarray) -> tuple[np.ndarra
 
 
 def copied_rows(known: Known, node: int, rows: np.ndarray) -> np.ndarray:
-    """Those whose last copy is from that switch, if its mirror misses many."""
+    """The losses whose last copy is from that switch, if its mirror misses many."""
     if known.missing[node, :, ANY_COPY].max() <= LOSSY_MIRROR:
         return rows[:0]
     return take(rows, np.flatnonzero(rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]] == node))
@@ -60,9 +60,10 @@ def short_of_probers(known: Known, rows: np.ndarray) -> np.ndarray:
 def share_of_unseen(
     fault: np.void, rows: np.ndarray, own_rates: np.ndarray, rates: np.ndarray, chances: np.ndarray
 ) -> float:
-    """For `Weighing.unseen`. A loss whose next copies may all be missing is not counted against a switch, since one far
-    ahead may be dead. But its probe was counted, so once the switch is proved its rate reads too low. A fault far ahead
-    that is louder than LOUD is soon known, and then explains its losses itself."""
+    """How many times higher the fault's rate would be, were no loud fault far ahead supposed for missing copies. A loss
+    whose next copies may all be missing is not counted against a switch, since one far ahead may be dead. But its probe
+    was counted, so once the switch is proved its rate reads too low. A fault far ahead that is louder than LOUD is soon
+    known, and then explains its losses itself."""
     losses, beyond = rows["loss"], rows["beyond"]
     if fault["pattern"] != RANDOM or not own_rates.any():
         return 1.0
@@ -74,7 +75,7 @@ def share_of_unseen(
 
 @inner
 def _may_be_its_hop(places, fault, behind, hop):
-    """For one that no copy showed."""
+    """Whether a hop that no copy showed may have been at the fault's place."""
     node, graph = signed(fault["node"]), places.graph
     if behind["node"] == NONE or port_towards(graph, signed(behind["node"]), behind["way"] & 1, node) == NONE:
         return False

@@ -203,7 +203,7 @@ def floors_of(known, node, rows):
 
 @kernel
 def floor_of(known, row, but):
-    """The rate at which background, known faults and hops far beyond its last copy would lose it."""
+    """The rate at which background, known faults and hops far beyond its last copy would lose the probe."""
     shown = 0.0
     for at in near_hops(row):
         shown += row["path"][at]["weights"][SHOWN]
@@ -265,7 +265,7 @@ def _thinned_by_other_way(fault, rows, hops):
 
 @kernel
 def _read_runs(places, fault, rows):
-    """Where it could have lost each row, the row's chance by each pattern, and `_thinned_by_other_way`. Sets its
+    """Where the fault could have lost each row, the row's chance by each pattern, and `_thinned_by_other_way`. Sets its
     pattern to the likeliest."""
     hops, chances, fits = np.full(len(rows), NONE), np.zeros((len(rows), PATTERNS)), np.zeros(FLOWS + 1)
     fits[FLOWS], in_run, beside = -NARROW_COST, 0.0, 1.0
@@ -321,7 +321,7 @@ def _unnamed_rate_of(places, fault, row):
 
 @kernel
 def _mix(known, fault, rows, hops, chances, entries, work):
-    """The fault is cause 0. Also returns an entry of each other cause."""
+    """Builds the mixture, with the fault as cause 0. Also returns an entry of each other cause."""
     own, weights, floors = np.flatnonzero(hops != NONE), np.zeros(len(rows)), np.zeros(len(rows))
     for number, row in enumerate(rows):
         background, by_faults = floor_of(known, row, fault["node"])

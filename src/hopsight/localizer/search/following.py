@@ -84,7 +84,8 @@ class Following:
         self._evidence, self._screen, self._site, self._trials = evidence, screen, evidence.site, trials
 
     def tally_of(self, trial: Trial) -> np.ndarray:
-        """With the count that is under way, which may last a minute. Readers take differences, so it never falls."""
+        """The trial's losses and probes, with the count that is under way, which may last a minute. Readers take
+        differences, so it never falls."""
         if trial.fault is not None and trial.node in self._trials:
             lead, probed = trial.lead, probed_by(self._evidence.places, trial.fault)
             count = (0, probed) if lead is None else (lead["rate"] * lead["probed"], max(lead["probed"], probed))
@@ -175,7 +176,7 @@ class Following:
             trial.unlocated = since if now - until < SILENT_S else now, now
 
     def close_count(self, trial: Trial, now: float) -> None:
-        """Call it before the trial's counts are set to zero."""
+        """Adds the count to the trial's tally. Call it before the counts are set to zero."""
         trial.tally_before = self.tally_of(trial)
         for followed in trial.faults:
             if followed.is_apart:
@@ -199,8 +200,8 @@ class Following:
         )
 
     def _is_left_to_far_end(self, trial: Trial, second: np.void, now: float) -> bool:
-        """This end of both links may be sound, and an event's own `peer` can name only one. So the second's far end has
-        a while to name that one. One in maintenance keeps it for as long as that lasts."""
+        """Whether a second bad link is left for its far end to name, for a while or for as long as that is in
+        maintenance. This end of both links may be sound, and an event's own `peer` can name only one."""
         evidence, graph, first = self._evidence, self._site.graph, trial.fault
         if first is None or first["port"] == second["port"]:
             return False
@@ -219,7 +220,7 @@ class Following:
         return now - trial.left_at < ACTIVE_S
 
     def _is_masked(self, trial: Trial, weighing: Weighing, now: float) -> bool:
-        """Whether its losses are better put on a cause that is known to be there. Hosts count only while slow."""
+        """Whether the trial's losses are better put on a known cause. Hosts count only while slow."""
         has_long_runs = bool((weighing.rows["loss"]["arrived"] > RUN / 2).any())
         if weighing.has_queue_too and has_long_runs:
             trial.queue_shown_at = now
@@ -238,7 +239,7 @@ class Following:
         return weighing.margin < -MASKED_ODDS and (is_policed or is_faulty)
 
     def _pursue(self, trial: Trial, second: Weighing, now: float) -> None:
-        """Once it pages the trial follows it, and the first fault is set aside until it ends."""
+        """Tries to prove a second fault. Once that pages, the trial follows it and sets the first aside."""
         trial.lead, trial.rival, trial.second_at = second.fault, second.rival, now
         trial.aim = self._trials.aim_for(second)
         trial.move(Stage.proved, now)
@@ -260,7 +261,7 @@ class Following:
                 self._accept(trial, proof, trial.aim, now)
 
     def _accept(self, trial: Trial, proof: Proof, aim: Aim, now: float, may_rest: bool = True) -> None:
-        """It waits a little for the rest, so that one alert says it all."""
+        """Takes a proof. It waits a little for the fault's severity and place, so that one alert says it all."""
         fault, waited_s = proof.fault, now - trial.promising_since
         is_sure = proof.is_critical or proof.critical_odds < -CLEAR_ODDS
         is_precise = fault["precise"] > PRECISE_ODDS or fault["pattern"] == QUEUE
@@ -402,7 +403,7 @@ class Following:
         return lost
 
     def _note_loss(self, trial: Trial, followed: Followed, sought: float, now: float) -> None:
-        """New losses have undone the odds that the fault has ended. Beyond background, they end its clean spell too."""
+        """Notes losses that undo the odds that the fault has ended. Beyond background, they end its clean spell too."""
         if followed.is_apart:
             followed.spell.seconds = 0.0
             return
@@ -426,14 +427,14 @@ def _has_unlocated_loss(trial: Trial, now: float) -> bool:
 
 
 def _may_be_new_policer(trial: Trial, second: np.void) -> bool:
-    """Beside a bad chip, heavy loss elsewhere of loopbacks alone. The chip's own losses hide the shape by which a
-    policer of IP-in-IP is known, and a second fault would stay in the alert for good."""
+    """Whether heavy loss of loopbacks alone, beside a bad chip, may be a policer's. The chip's own losses hide the
+    shape by which a policer of IP-in-IP is known, and a second fault would stay in the alert for good."""
     chip, is_of_loopbacks = trial.bad_chip, second["sort"] & PINNED and second["rate"] > LOUD
     return bool(chip is not None and is_of_loopbacks and second["port"] == NONE and second["place"] != chip["place"])
 
 
 def _weighed_losses(trial: Trial, followed: Followed) -> float:
-    """Those of the trial's best fit that may be at the fault's place: probes, or runs if it takes those."""
+    """The losses of the trial's best fit that may be at the fault's place: probes, or runs if it takes those."""
     if trial.lead is None:
         return 0.0
     is_of_probes = (followed.fault["pattern"], trial.lead["pattern"]) == (OUTAGE, RANDOM)

@@ -59,8 +59,8 @@ def is_past_burst(weighing: Weighing, long_s: float, now: float) -> bool:
 
 
 def aim_at(weighing: Weighing) -> Aim:
-    """At probes like the last that it surely lost, and small ones if it has lost some. One that a host may have lost
-    proves nothing, so any other comes first."""
+    """Aims at probes like the last that the suspect surely lost, and at small ones if it has lost some. One that a host
+    may have lost proves nothing, so any other comes first."""
     fault, is_own = weighing.fault, weighing.shares >= weighing.shares.max() / 2
     is_telling = is_own & ~may_be_hosts(weighing)
     number = np.flatnonzero(is_telling if is_telling.any() else is_own)[-1]

@@ -12,7 +12,7 @@ from hopsight.topology.reach import reach_of
 
 
 def to_stand_down(evidence: Evidence, now: float) -> list[str]:
-    """None, unless as many of its domain are sound, and those reach all its switches. The probers' cell decides."""
+    """The lossy probers, if as many of their domain are sound and reach all its switches. Their cell decides."""
     site, baselines = evidence.site, evidence.baselines
     rates = evidence.known.faults["rate"][len(site.fabric) :].tolist()
     lossy = [name for name, rate in zip(site.fabric.prober_names, rates, strict=True) if rate > MOST_TOR_NOISE]

@@ -104,8 +104,8 @@ class Screen:
         self._against_credit = AGAINST_CREDIT * is_busy  # only a busy prober's boosts of routes count towards `healthy`
 
     def add(self, rows: np.ndarray, now: float) -> np.ndarray:
-        """Returns which rows count against `healthy`. What a route's boost loses would make a suspect of every switch
-        on the route, so it calls for a marked boost, which shows where."""
+        """Adds losses to the tests, and returns which count against `healthy`. What a route's boost loses would make a
+        suspect of every switch on the route, so it calls for a marked boost, which shows where."""
         (takes_credit, is_same_run), runs = np.zeros((2, len(rows)), bool), set[int]()
         losses, is_steady, is_lead = rows["loss"], np.ones(len(rows), bool), np.zeros(len(rows), bool)
         keys = losses["key"].tolist()
@@ -141,21 +141,21 @@ class Screen:
         _may_be_policed(self._evidence.policers.dropping_at, rows, 0.0)
 
     def _odds_of_routes(self, losses: np.ndarray) -> np.ndarray:
-        """For each loss. A marked boost's shows where a route loses what its unmarked boost did, so that evidence is
-        now the switch's. A large fleet's bar is higher than the few losses of one marked boost can reach."""
+        """Extra odds for each loss. A marked boost's loss shows where a route loses what its unmarked boost did, so
+        that evidence is now the switch's. One marked boost's few losses cannot reach a large fleet's bar."""
         odds, marked = np.zeros(len(losses)), np.flatnonzero((losses["nic"] < 0) & (losses["flags"] & UNMARKED == 0))
         odds[marked] = [self._boosted.get(key, 0) >= MARKED_AFTER for key in losses["key"][marked].tolist()]
         return min(ROUTE_ODDS, self.tables.needed) * odds
 
     def review(self, marked: np.ndarray, now: float) -> None:
-        """Call it before the baseline's rates change. `marked` is by node, way, class, whether pinned, size and
-        unit."""
+        """Takes off the probes that got through; call it before the baseline's rates change. `marked` is by node, way,
+        class, whether pinned, size and unit."""
         _add_probes(self.tables.rates, np.float32(now - self._reviewed_at), marked, self.tables.probes)
         self._reviewed_at = now
 
     def suspects(self, tier: int, since: float) -> list[tuple[int, int, int]]:
-        """The node, way and cell of each, the likeliest first. A loud fault takes the odds of all on its paths as high
-        as they go, and then stands out only by the share that it loses."""
+        """The node, way and cell of each suspect, the likeliest first. A loud fault takes the odds of all on its paths
+        as high as they go, and then stands out only by the share that it loses."""
         found = self.tables.suspicions[:, tier]
         nodes = np.flatnonzero((found["excess"] > 0) & (found["at"] > since))
         loss = found["loss"][nodes]
@@ -163,21 +163,21 @@ class Screen:
         return list(zip(nodes.tolist(), found["way"][nodes].tolist(), found["cell"][nodes].tolist(), strict=True))
 
     def likeliest(self, node: int) -> tuple[int, int] | None:
-        """The way and cell of its worst test, if that still points to the promised loss, with the probes since its last
-        loss taken off."""
+        """The way and cell of a node's worst test, if that still points to the promised loss, with the probes since its
+        last loss taken off."""
         odds, way, cell, spread = _worst_test(self.tables.tests, self.tables.probes, int(node))
         return (way, cell) if max(odds, spread) > self.tables.needed else None
 
     def odds_now(self, nodes: slice, tier: int) -> np.ndarray:
-        """By node, way and class, for either size: a test's odds, with the probes since its last loss taken off."""
+        """Each test's odds by node, way and class, for either size, with the probes since its last loss taken off."""
         tests, probes = self.tables.tests[nodes], np.cumsum(self.tables.probes[nodes, ..., ::-1], axis=-1)[..., ::-1]
         return np.asarray(
             (tests["odds"][..., tier] - SOUGHT[tier] * (probes - tests["at_probes"]).clip(0)).max(axis=-1)
         )
 
     def is_strong(self, node: int) -> bool:
-        """Whether it is well past the bar, by losses all over the switch. Boosts take a fault there within a second.
-        Background and full queues seldom do: a queue takes its probes from one port or a few."""
+        """Whether the node is well past the bar, by losses all over the switch. Boosts take a fault there within a
+        second. Background and full queues seldom do: a queue takes its probes from one port or a few."""
         return bool(_worst_test(self.tables.tests, self.tables.probes, int(node))[3] > self.tables.needed + STRONG_ODDS)
 
     def forget_loopbacks(self, nodes: np.ndarray) -> None:
@@ -189,7 +189,7 @@ class Screen:
         self.tables.suspicions["excess"][nodes[was_looped]] = 0
 
     def has_withdrawn(self, node: int) -> bool:
-        """Whether its odds have been forgotten, and have not merely faded."""
+        """Whether the node's odds have been forgotten, and have not merely faded."""
         return bool(self.tables.suspicions[node, LOUDER]["excess"] <= 0)
 
     def forget_loud(self, node: int) -> np.ndarray:
@@ -311,8 +311,8 @@ def _weight_at(row, node):
 
 @inner
 def _suspected(known, tables, node):
-    """The loss that it may turn out to have. A fault is proved on the way and class that were tried, and often takes
-    others too. What it takes there would make suspects of its whole pod, for as long as it lasts."""
+    """The loss that a node may turn out to have. A fault is proved on the way and class that were tried, and often
+    takes others too. What it takes there would make suspects of its whole pod, for as long as it lasts."""
     fault = known.faults[node]
     may_be_wider = fault["port"] == NONE and fault["pattern"] != QUEUE
     return max(tables.suspected[node], min(fault["rate"], SOUGHT[LOUDER]) * may_be_wider)
@@ -338,8 +338,8 @@ def _noise_at_nic(graph, at_nics, row):
 
 @inner
 def _gap_at_lowest(graph, tables, row):
-    """For a loss that may lie anywhere on its path: the lowest level there, and the fewest probes that a
-    switch of that level had since its last loss."""
+    """The lowest level on an unplaced loss's path, and the fewest probes that a switch of that level had since its last
+    loss."""
     lowest, gap = signed(NONE), np.inf
     for hop in row["path"][: row["hops"] * (not is_placed(row))]:
         if hop["node"] != NONE and graph.level[hop["node"]] >= lowest:

@@ -112,5 +112,6 @@ class ShadowStreams:
 
 
 def _has_begun_to_lose(trial: Trial) -> bool:
-    """A sighting takes a second or two, and gains nothing once the marked probes have shown as much."""
+    """Whether the suspect has lost marked probes, and may be due a page. A sighting takes a second or two, and gains
+    nothing once the marked probes have shown as much."""
     return trial.may_page and trial.lead is not None

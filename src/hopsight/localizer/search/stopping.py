@@ -58,8 +58,8 @@ def probes_through(evidence: Evidence, node: int) -> float:
 
 
 def has_overrun_mirror(evidence: Evidence, trial: Trial, now: float) -> bool:
-    """Whether it has counted far more probes than can have been copied, as when a policer is first met. Those would
-    clear it, or make its loss read too low to page."""
+    """Whether the trial has counted far more probes than can have been copied, as when a policer is first met. Those
+    would clear it, or make its loss read too low to page."""
     limit = evidence.policers.limits[COPIES, trial.node]
     if math.isinf(limit) or (trial.lead is not None and trial.lead["events"] > 2 * LEAST_EVENTS):
         return False
@@ -69,16 +69,17 @@ def has_overrun_mirror(evidence: Evidence, trial: Trial, now: float) -> bool:
 
 
 def spans_start_of_gaps(evidence: Evidence, trial: Trial, now: float) -> bool:
-    """Whether its count began before its mirror was known to have gaps. The probes of the first gap were all counted,
-    and what the switch lost of them seems dropped before its copy. Its loss would read too low, or not be proved."""
+    """Whether the trial's count began before its mirror was known to have gaps. The probes of the first gap were all
+    counted, and what the switch lost of them seems dropped before its copy. Its loss would read too low, or not be
+    proved."""
     if not (is_flickering := evidence.mirrors.is_flickering[trial.node]):
         trial.steady_at = now
     return bool(is_flickering and trial.is_promising and trial.steady_at >= trial.began_at)
 
 
 def has_stopped(evidence: Evidence, trial: Trial) -> bool:
-    """Whether its losses were a burst, as when a policer is first met. Those can prove nothing now, and they would
-    keep it from being cleared, or hide a quiet fault."""
+    """Whether the trial's losses were a burst, as when a policer is first met. Those can prove nothing now, and they
+    would keep it from being cleared, or hide a quiet fault."""
     if trial.lead is None or not trial.is_promising or trial.lost_at < trial.began_at:
         return False
     missing = trial.lead["events"] * (probes_through(evidence, trial.node) / (trial.crossed_by_then + 1) - 1)

@@ -84,7 +84,7 @@ class Suspect:
             self.stage, self.staged_at = stage, now
 
     def has_fallen(self, lead: np.void) -> bool:
-        """Whether its count spans the end of a louder loss. The mean would pass for a quiet fault that goes on."""
+        """Whether the count spans the end of a louder loss. The mean would pass for a quiet fault that goes on."""
         place, least = self.surest if self.surest[0] == lead["place"] else (int(lead["place"]), 0.0)
         if lead["pattern"] == RANDOM and lead["rate"] < min(least / 2, SOUGHT[0]):
             self.surest = NONE, 0.0
@@ -101,7 +101,7 @@ class Suspect:
 
     @property
     def nears_warning(self) -> bool:
-        """Whether it keeps losing a few marked probes, unlike a full queue, and lacks only more such losses."""
+        """Whether the suspect keeps losing a few marked probes, unlike a full queue, and lacks only more."""
         return self.stage is Stage.quiet and self.is_promising and self.wait is Wait.losses and not self.is_congested
 
     @property
@@ -119,12 +119,12 @@ class Suspect:
 
     @property
     def is_likely(self) -> bool:
-        """Whether it is likely to turn out faulty, by its own marked probes or by the baseline."""
+        """Whether the suspect is likely to turn out faulty, by its own marked probes or by the baseline."""
         return self.is_promising or (self.stage is Stage.suspect and self.is_screened)
 
     @property
     def is_doubted(self) -> bool:
-        """Whether it has lost too much to read healthy."""
+        """Whether the suspect has lost too much to read healthy."""
         return self.lead is not None and self.lead["events"] > LEAST_EVENTS - 1 and self._odds_of_lead() > HEALTHY_ODDS
 
     def _odds_of_lead(self) -> float:

@@ -49,13 +49,14 @@ class TopUps:
         return self._streams
 
     def others(self, watched: list[tuple[int, int, int]]) -> list[tuple[int, int, int]]:
-        """Of the tests that want marked probes, by node, way and class: those for which top-ups cannot stand in."""
+        """The watched tests, by node, way and class, that need marked probes because top-ups cannot stand in."""
         is_covered = self._is_covered.tolist()
         return [each for each in watched if not is_covered[each[0]]]
 
     def _choose(self, now: float) -> np.ndarray:
-        """Each gets in one period what it will lack in a second. The tests nearest to the bar come first, and one that
-        speaks for the promised loss is left to the search. None gets more to spare than the baseline gives."""
+        """The extra probes for the ToRs that lack a few to read healthy. Each gets in one period what it will lack in a
+        second. The tests nearest to the bar come first, and one that speaks for the promised loss is left to the
+        search. None gets more to spare than the baseline gives."""
         odds, clean = (each[:, self._tors] for each in self._bounds.odds(is_whole=True))
         is_own, expiring = self._site.scope.owned[self._tors], self._bounds.expiring()[self._tors]
         odds[0] += np.median(expiring[is_own], axis=0) - expiring
@@ -73,8 +74,8 @@ class TopUps:
         return streams_for(self._site, wanted, rates[: len(wanted)])
 
     def _note_covered(self, is_possible: np.ndarray) -> None:
-        """Above its ToRs a cell has marked probes for only two switches of hundreds, all of which get many times the
-        unmarked ones that they need."""
+        """Notes the switches for which top-ups stand in for marked probes. Above its ToRs a cell has marked probes for
+        only two switches of hundreds, all of which get many times the unmarked ones that they need."""
         evidence, is_covered = self._evidence, self._is_covered
         is_covered[: self._tors.start] = bool(self._site.scope.folding)
         is_covered[self._tors] = is_possible[0]
@@ -91,7 +92,7 @@ def _usual(sent: np.ndarray, bar: float) -> np.floating:
 
 
 def are_possible(evidence: Evidence) -> np.ndarray:
-    """By kind and rack: whether more probes would meet no policer, and their loss would be noticed."""
+    """For each kind and rack, whether more probes would meet no policer, and their loss would be noticed."""
     tors = slice(evidence.site.fabric.first_tor, len(evidence.site.fabric))
     are_told = np.stack([evidence.baselines.telling > LEAST_TELLING, evidence.can_loop[tors]])
     is_sound = evidence.site.scope.owned[tors] & (evidence.known.faults["rate"][tors] == 0)
@@ -109,5 +110,5 @@ def streams_for(site: Site, tests: np.ndarray, rates: np.ndarray) -> np.ndarray:
 
 
 def _by_kind(tests: np.ndarray) -> np.ndarray:
-    """From odds by rack, class and test to those by kind, rack and class."""
+    """Rearranges odds by rack, class and test into odds by kind, rack and class."""
     return np.stack([np.maximum(tests[..., 0], tests[..., 1]), tests[..., LOOPED]])

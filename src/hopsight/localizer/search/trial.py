@@ -46,7 +46,6 @@ class Trial(Suspect):
 
     @property
     def fault(self) -> np.void | None:
-        """The proved fault that is weighed."""
         return self.faults[0].fault if self.faults else None
 
     @property
@@ -92,39 +91,39 @@ class Trial(Suspect):
 
     @property
     def bad_chip(self) -> np.void | None:
-        """Its first fault, if that is of a line chip."""
+        """The trial's first fault, if that is of a line chip."""
         first = self.fault if self.aside is None else self.aside
         return first if first is not None and BY_CHIP <= first["slot"] < BY_PORT else None
 
     @property
     def may_page(self) -> bool:
-        """Whether it is likely to end in a new page. Where probes are short, such trials come first."""
+        """Whether the trial is likely to end in a new page. Where probes are short, such trials come first."""
         is_open = self.stage in (Stage.suspect, Stage.proved) and (self.needs_proof or not self.was_critical)
         return is_open and not self.is_everyday and (self.is_strong or self.is_promising)
 
     @property
     def is_everyday(self) -> bool:
-        """Whether it is taken for congested. A fault's first losses may look so too, as when an outage cuts a run. So
-        one that the screen suspects strongly is not, until that has been proved."""
+        """Whether the suspect is taken for congested. A fault's first losses may look so too, as when an outage cuts a
+        run. So one that the screen suspects strongly is not, until that has been proved."""
         return self.is_congested and not (self.is_strong and self.fault is None)
 
     def is_active(self, now: float) -> bool:
-        """Whether its fault is losing probes now. A loud one would soon have lost another."""
+        """Whether the trial's fault is losing probes now. A loud one would soon have lost another."""
         return self.fault is not None and now - self.lost_at < min(ACTIVE_S, 1 + 0.01 / self.fault["rate"]) + 1
 
     def has_stood(self, now: float) -> bool:
-        """Whether its fault has for some seconds been on the same port, with no sign of loss all over the switch."""
+        """Whether the fault has for some seconds been on one port, with no sign of loss all over the switch."""
         if not self.is_active(now) or self.needs_proof:
             return False
         return now - max(self.faults[0].placed_at, self.spread_at) > SILENT_S and not self.faults[0].had_company
 
     def may_have_two_faults(self, now: float) -> bool:
-        """While the second is not yet proved."""
+        """Whether a second fault is suspected, and not yet proved."""
         return self.aside is None and now - self.second_at < ACTIVE_S / 2
 
     def is_over(self, now: float) -> bool:
-        """Whether its alert may resolve. Losses that are still being weighed put that off: until the deadline, if none
-        of the faults could have had them."""
+        """Whether the trial's alert may resolve. Losses that are still being weighed put that off: until the deadline,
+        if none of the faults could have had them."""
         weighed = (followed for followed in self.faults if not followed.is_apart)
         is_in_doubt = self.is_promising and not all(it.is_elsewhere and it.spell.is_due for it in weighed)
         return bool(self.faults) and not is_in_doubt and all(followed.is_over(now) for followed in self.faults)

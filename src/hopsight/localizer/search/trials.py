@@ -206,7 +206,7 @@ class Trials(dict[int, Trial]):
         self._evidence.places.is_tried[node], self._screen.tables.suspected[node] = False, 0
 
     def end_failed(self, now: float) -> int | None:
-        """After an exception: ends the trial that raised it, if one did, and returns its node."""
+        """Ends the trial that has raised an exception, and returns its node; None if no trial raised it."""
         if (node := self.in_turn.rest_failed(now)) is not None:
             self.doubted_at[node] = now
             if node in self:
@@ -314,8 +314,8 @@ class Trials(dict[int, Trial]):
         return True
 
     def _note_suspected(self, trial: Trial, rate: float) -> None:
-        """The screen puts so much loss on it, and less on the others of its paths. A few leaves that are merely
-        beside a fault could so hide every other fault in their pod."""
+        """Has the screen put so much loss on the suspect, and less on the others of its paths. A few leaves that are
+        merely beside a fault could so hide every other fault in their pod."""
         is_bystander = trial.node < self._site.fabric.first_tor and not trial.is_doubted
         self._screen.tables.suspected[trial.node] = min(rate, self.budget.bystander_loss) if is_bystander else rate
 
@@ -537,8 +537,8 @@ class Trials(dict[int, Trial]):
             trial.lead = lead if not is_stale else None
 
     def _lacks_only_time(self, trial: Trial, now: float) -> bool:
-        """Whether its many losses have only not yet lasted as long as a proof asks. The latest are weighed late, and
-        outages leave gaps, so a count that begins again every two seconds may never get that far."""
+        """Whether the trial's many losses have only not yet lasted as long as a proof asks. The latest are weighed
+        late, and outages leave gaps, so a count that begins again every two seconds may never get that far."""
         return trial.wait is Wait.losses and not trial.is_congested and now - trial.began_at < ACTIVE_S
 
     def _loses_unmarked_bursts(self, trial: Trial, now: float) -> bool:
@@ -548,8 +548,8 @@ class Trials(dict[int, Trial]):
         return bool(trial.is_strong and not trial.is_congested and is_recent and found["excess"] > BURST_EXCESS)
 
     def _was_doubted_for_known_fault(self, trial: Trial) -> bool:
-        """Whether it was doubted, in its present count, for losses that a faulty neighbour could have had. By chance
-        those are now and then more than that neighbour's rate would give."""
+        """Whether the suspect was doubted, in its present count, for losses that a faulty neighbour could have had. By
+        chance those are now and then more than that neighbour's rate would give."""
         is_known = trial.rival != NONE and self._evidence.known.faults["rate"][trial.rival] > 0
         return bool(is_known and self.doubted_at[trial.node] >= trial.began_at)
 
@@ -575,7 +575,7 @@ class Trials(dict[int, Trial]):
         return is_idle and trial.was_screened and self._screen.has_withdrawn(trial.node)
 
     def _is_everyday_congestion(self, trial: Trial) -> bool:
-        """Whether it has had its budget of probes, and shown only a full queue that is due no alert."""
+        """Whether the trial has had its budget of probes, and shown only a full queue that is due no alert."""
         if not (trial.is_congested and trial.lead is not None):
             return False
         enough = self.budget.everyday_probes * (SEARCH_STEP if trial.is_strong else 1)

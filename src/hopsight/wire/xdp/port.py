@@ -67,7 +67,7 @@ class Rings:
         self._map(number, mmap.MAP_SHARED, line.fileno(), MAPPED_AT[self._kind])
 
     def remove(self, number: int) -> None:
-        """A socket lives for as long as any of its rings is mapped."""
+        """Unmaps one socket's ring. A socket lives for as long as any of its rings is mapped."""
         self._map(number, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
 
     def _map(self, number: int, flags: int, file: int, offset: int) -> None:
@@ -87,8 +87,8 @@ def is_zero_copy(line: socket.socket) -> bool:
 
 
 class XdpPort:
-    """It is zero-copy if the drivers can be. `data` starts with `send_bytes` for any senders.
-    Raises OSError, and leaves nothing behind, where AF_XDP cannot be had."""
+    """The sockets and their pool, which are zero-copy if the drivers can be. `data` starts with `send_bytes` for any
+    senders. Raises OSError, and leaves nothing behind, where AF_XDP cannot be had."""
 
     def __init__(self, interfaces: list[str], wanted: Wanted, at_once: int, send_bytes: int = 0) -> None:
         self.queues = [(name, queue) for name in interfaces for queue in range(queues_of(name))]
@@ -125,14 +125,15 @@ class XdpPort:
         self.bind(line, number)
 
     def bind(self, line: socket.socket, number: int) -> None:
-        """To the queue of that number. A queue's first socket shares the pool, and any other shares its rings too."""
+        """Binds a socket to the queue of that number. A queue's first socket shares the pool, and any other shares its
+        rings too."""
         (name, queue), first = self.queues[number], self._sockets[0 if line is self._sockets[number] else number]
         flags = IN_PARTS if line is first else SHARED_UMEM
         address = struct.pack("HHIII", AF_XDP, flags, interface_index(name), queue, first.fileno())
         checked(libc.bind(line.fileno(), address, len(address)), f"queue {queue} of {name}")
 
     def receive(self) -> Packets | None:
-        """Some of what is waiting, the oldest first, as trains of one. It is valid until the next call."""
+        """Returns some of the waiting packets, oldest first, as trains of one. They are valid until the next call."""
         filled = list_frames(
             *self._received.parts, *self._empty.parts, self.data, self._lent, self._unread, self._timespec, self._trains
         )

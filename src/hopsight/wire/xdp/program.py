@@ -63,7 +63,7 @@ def replies_to(addresses: list[str], port: int) -> Wanted:
 
 
 def mirror_copies() -> Wanted:
-    """Those for an address that this machine has now. Not plain bridged GRE, which may be somebody's tunnel."""
+    """A filter for copies to an address that this machine has now. Plain bridged GRE may be somebody's tunnel."""
     known = (each for listed in psutil.net_if_addrs().values() for each in listed)
     own = [
         each.address for each in known if each.family in (socket.AF_INET, socket.AF_INET6) and "%" not in each.address

@@ -25,8 +25,8 @@ log = structlog.get_logger()
 
 
 class XdpSender:
-    """One thread's, on queue `thread` of each uplink. A frame that an interface drops or does not take is `Refused`.
-    If a socket cannot be opened again, as when its interface was removed, it goes on with packet sockets."""
+    """One thread's sender, on queue `thread` of each uplink. A frame that an interface drops or does not take is
+    `Refused`. If a socket cannot be opened again, as when its interface was removed, it goes on with packet sockets."""
 
     def __init__(self, port: XdpPort, uplinks: list[Uplink], thread: int) -> None:
         self._port, self._plain, self._spare = port, UplinkSender(uplinks), own_room()
@@ -49,12 +49,13 @@ class XdpSender:
         self._port.bind(line, self._queues[ring])
 
     def _close(self, ring: int) -> None:
-        """What is left in its ring must not go out later, when its batch may have been sealed."""
+        """Closes one uplink's socket. What is left in its ring must not go out later, when its batch may have been
+        sealed."""
         self._rings.remove(ring)
         self._sockets.pop(ring).close()
 
     def room(self) -> Room:
-        """If there is none, the probes go whole, by a packet socket."""
+        """Room to write probes in. If the pool has none, they go whole, by a packet socket."""
         producers, consumers, _ = self._port.completed.parts
         done = producers[self._queues, 0]
         self._finished = np.minimum(self._finished + (done - consumers[self._queues, 0]), self._sent)
@@ -62,7 +63,7 @@ class XdpSender:
         return (self._lots.take(self._finished.tolist()) if self._lots else None) or self._spare
 
     def send(self, packets: Packets) -> bool | Refused:
-        """It blocks until each train's time."""
+        """Sends each train at its time, and blocks until then."""
         if not self._lots or packets.data is not self._port.data:
             return self._plain.send(packets)
         refused, times = list[int](), packets.trains["arrived_at"]
@@ -113,7 +114,8 @@ class XdpSender:
         return refused
 
     def _offsets(self, ring: int, first: int, end: int) -> list[int]:
-        """Of the packets that those descriptors are part of. A call may have stopped between a head and its tail."""
+        """The offsets of the packets that those descriptors are part of. A call may have stopped between a head and its
+        tail."""
         ring_slots = self._rings.slots[ring]
         first -= ring_slots["options"].item(first - 1 & SEND_SLOTS - 1) & CONTINUED
         slots = ring_slots.take(first + np.arange(end - first & WRAP), mode="wrap")
@@ -143,7 +145,7 @@ def _mac_of(interface: str) -> int:
 
 @hot
 def describe_all(data, trains, neighbours, by_bucket, barred, ring_of, macs, tails_at, producers, slots):
-    """The rings are empty, and each has room for a whole lot."""
+    """Puts each packet on the ring of its uplink. The rings are empty, and each has room for a whole lot."""
     for train in trains:
         tail = signed(train["tail"])
         for packet in range(train["count"]):

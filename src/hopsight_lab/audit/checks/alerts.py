@@ -14,7 +14,8 @@ FEWEST_INTERVALS, SELDOM = 25, 1 / 2000  # of fewer, a fifth may well miss by ch
 
 
 def the_interval_holds_the_true_loss(record: Record) -> Findings:
-    """An alert fires when drops happen to bunch, so its first interval is the likelier to miss."""
+    """Checks that the alerts' intervals hold the true loss often enough. An alert fires when drops happen to bunch, so
+    its first interval is the likelier to miss."""
     drill, loss = record.as_drill, {(event["switch"], event["seq"]): event["loss"] for event in record.claims}
     caused = ((causes_of(drill, alert), alert) for alert in drill.firing if alert.kind != "congestion")
     first = [(max(causes, key=lambda cause: cause.start), alert) for causes, alert in caused if causes]

@@ -31,7 +31,7 @@ def takes_family(event, is_over_ipv6):
 
 @inner
 def event_for_packet(net, node, slot):
-    """As `event_in`, unless that spares the family of the packet in the frame."""
+    """The event that `event_in` gives, unless that spares the family of the packet in the frame."""
     index = event_in(net, node, slot)
     return (
         index if index != NONE and takes_family(net.events[index], is_ipv6(net.frame, net.current[0].start)) else NONE
@@ -40,7 +40,7 @@ def event_for_packet(net, node, slot):
 
 @inner
 def has_events(net, link):
-    """1 or 0. These bits stay in the cache, where the ports' own rows do not."""
+    """1 if the link has any events, or else 0. These bits stay in the cache, where the ports' own rows do not."""
     return get8(net.eventful, link >> 3) >> (link & 7) & 1
 
 
@@ -51,7 +51,7 @@ def frame_bytes(packet_bytes):
 
 @inner
 def wire_seconds(packet_bytes):
-    """From one packet to the next, when they are sent together."""
+    """The time from one packet to the next, when they are sent together."""
     return (frame_bytes(packet_bytes) + PREAMBLE_AND_GAP_BYTES) * (8 / LINK_BITS_PER_S)
 
 
@@ -67,7 +67,8 @@ def queue_of(dscp):
 
 @inner
 def _is_empty(net, bucket, per_second, burst):
-    """A token bucket. Packets reach it a little out of order, so its time is kept from going back."""
+    """Whether a token bucket has no room for this packet. Packets reach it a little out of order, so its time is kept
+    from going back."""
     if per_second == 0:
         return True
     at = max(bucket.at, net.current[0].wire_at + net.current[0].lag_s)
@@ -94,7 +95,8 @@ def policed_by(net, here, kind):
 
 @inner
 def is_processor_swamped(net, here):
-    """Every switch polices what goes to its processor, whatever the scenario's events add to that."""
+    """Whether the switch's processor drops this packet. Every switch polices what goes to its processor, whatever the
+    scenario's events add to that."""
     return _is_empty(net, net.processors[here], PROCESSOR_PER_S, PROCESSOR_BURST)
 
 

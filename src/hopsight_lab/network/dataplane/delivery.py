@@ -23,7 +23,8 @@ WRITE_AHEAD, CLAIM_AHEAD_BYTES = 16, 2048  # copies whose packets are fetched; a
 
 @inner
 def _outer_bytes(switch):
-    """A switch sends its copies over IPv4 if it has such an address."""
+    """The size of the outer IP header of a switch's copies. A switch sends its copies over IPv4 if it has such an
+    address."""
     return IPV6.header_bytes if is_made_up(switch.address) else IPV4.header_bytes
 
 

@@ -24,7 +24,7 @@ def roll(net):
 
 @inner
 def roll_many(net, draws, count):
-    """As many rolls at once, which the processor works out side by side."""
+    """Makes `count` rolls at once, which the processor works out side by side."""
     dice = net.current[0].dice
     for number in range(count):
         draws[number] = mix(later(dice, number + 1))
@@ -49,7 +49,8 @@ def between(net, low, high):
 
 @inner
 def is_in_spell(spells_per_s, rate, seed, at):
-    """Time is cut into spells, from a start that the seed sets. A share `rate` of them, at random, are bursts."""
+    """Whether that moment falls in a burst. Time is cut into spells, from a start that the seed sets. A share `rate` of
+    them, at random, are bursts."""
     spell = int(at * spells_per_s + fraction(seed))
     return fraction(mix(later(seed & (NEVER - 1), spell))) < rate
 
@@ -61,7 +62,8 @@ def is_in_burst(event, seed, at):
 
 @inner
 def tries_until(net, chance):
-    """One draw in place of one for each try, for things that hardly ever happen."""
+    """How many tries there are until the next success. One draw in place of one for each try, for things that hardly
+    ever happen."""
     if chance <= 0:
         return NEVER
     return 1 + int(min(math.log1p(-fraction(roll(net))) / math.log1p(-chance), 1e18))

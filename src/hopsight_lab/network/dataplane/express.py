@@ -115,7 +115,7 @@ def _make_resets(lane, size, count, source):
 
 @inner
 def _find_hosts(lane, calm_hosts, count, now):
-    """In a loop this short, the cache misses overlap."""
+    """Looks up each packet's host, in a loop so short that the cache misses overlap."""
     tick = calm_ticks(now)
     for packet in range(count):
         host = calm_hosts[np.uint32(lane.places[packet])]
@@ -124,7 +124,8 @@ def _find_hosts(lane, calm_hosts, count, now):
 
 @inner
 def _follow_paths(lane, nodes, shape, count, prober):
-    """Each switch chooses the next, down to the host and up again. In short loops, many packets' hops overlap."""
+    """Works out each packet's path. Each switch chooses the next, down to the host and up again. In short loops, many
+    packets' hops overlap."""
     borders, planes, spines, first_leaf = shape.borders, shape.planes, shape.spines_per_plane, shape.first_leaf
     path, out, back = lane.paths, lane.flows_out, lane.flows_back
     for packet in range(count):

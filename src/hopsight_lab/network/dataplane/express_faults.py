@@ -11,8 +11,9 @@ from hopsight_lab.network.dataplane.tables import CORRUPTION, LOSS, NONE
 
 @inner
 def note_crossing(net, packet, packets, way, sizes, queues):
-    """So many packets cross a faulty switch. `way` is the node behind, the switch and the node ahead. `sizes` and
-    `queues` are at its ingress and its egress. A packet's crossings must be noted together, and in their order."""
+    """Notes that so many packets cross a faulty switch. `way` is the node behind, the switch and the node ahead.
+    `sizes` and `queues` are at its ingress and its egress. A packet's crossings must be noted together, and in their
+    order."""
     lane = net.lane[0]
     crossing, lane.crossings = net.crossings[np.uint32(lane.crossings)], lane.crossings + 1
     crossing.packet, crossing.packets = packet, packets
@@ -52,7 +53,7 @@ def list_risks(net, count, now):
 
 @inner
 def is_spared(net, packet):
-    """If not, the draws are put back, and the general way will make them again."""
+    """Whether every fault spares the packet. If not, the draws are put back for the general way to make again."""
     lane, current = net.lane[0], net.current[0]
     first, end, dice = lane.first_risks[packet], lane.end_risks[packet], current.dice
     if end and current.fresh >= DISPATCH_EVERY:  # those copies' draws come first

@@ -40,7 +40,7 @@ TELLING = OVERWRITES_DSCP | LINK_EVENTS | FAULTY
 
 @inner
 def _are_neighbours(one, other):
-    """In a generated Clos: as `is_only_way`, for switches and probers."""
+    """What `is_only_way` gives, for the switches and probers of a generated Clos."""
     lower = max(one.tier, other.tier)
     is_near = (lower < LEAF) | (lower == LEAF) & (one.plane == other.plane) | (lower == TOR) & (one.pod == other.pod)
     return is_near & (abs(one.tier - other.tier) == 1)

@@ -24,8 +24,8 @@ def watch(net, watched, packet, packets, queue, switch, link):
 
 @inner
 def watch_last_ports(net, count):
-    """Those for the hosts. Where all of a fabric's are congested now and then, most have one and the same event, and
-    are tried on vectors. Returns how many others are watched."""
+    """Adds the hosts' ports that have events to those that are watched. Where all of a fabric's are congested now and
+    then, most have one and the same event, and are tried on vectors. Returns how many others are watched."""
     lane, usual, watched = net.lane[0], NONE, 0
     for packet in range(count):
         tor, link = lane.places[packet], lane.last_links[packet]
@@ -57,7 +57,8 @@ def _pass_usual(lane, congestion, count):
 
 @inner
 def _list_congestions(net, watched):
-    """Each time that a packet meets one goes into the lane. A packet at a port that is shut is no longer clear."""
+    """Lists where the packets meet congestion. Each time that a packet meets one goes into the lane. A packet at a port
+    that is shut is no longer clear."""
     lane, met = net.lane[0], np.uint64(0)
     for passage in net.watched[:watched]:
         expect(net.links, signed(passage.link))
@@ -82,7 +83,8 @@ def _list_congestions(net, watched):
 
 @inner
 def pass_watched(net, lot, watched, wire_at):
-    """A packet to which anything would happen at one of them is no longer clear."""
+    """Takes the packets through the watched ports. A packet to which anything would happen at one of them is no longer
+    clear."""
     lane, gap_s = net.lane[0], wire_seconds(lot.size)
     for packet in range(lot.packets + 1):
         lane.wire_times[packet], wire_at = wire_at, wire_at + gap_s
@@ -96,7 +98,7 @@ def pass_watched(net, lot, watched, wire_at):
 
 @inner
 def count_congestions(net, count):
-    """For the packets that are still clear. The general way has counted those that it took."""
+    """Counts the packets that met congestion and are still clear. The general way has counted those that it took."""
     lane = net.lane[0]
     for meeting in net.met[: lane.met]:
         net.matched[meeting.event] += lane.clear[meeting.packet]

@@ -29,13 +29,15 @@ def _has_payload(net):
 
 @inner
 def member_taken(net, here, flow, members):
-    """A bundle hashes the outermost header, so all of one prober's loopbacks take the same member."""
+    """The member of a bundle that a flow takes. A bundle hashes the outermost header, so all of one prober's loopbacks
+    take the same member."""
     return (mix(flow ^ net.nodes[here].seed) >> 8 & 0xFFFFFFFF) * members >> 32
 
 
 @inner
 def is_on_way(net, fault, here, behind, ahead, now):
-    """`ahead` is NONE for a packet that the switch will not send on, which only an ingress fault can hit."""
+    """Whether the packet passes the fault's place just now. `ahead` is NONE for a packet that the switch will not send
+    on, which only an ingress fault can hit."""
     neighbour = ahead if fault.at_egress else behind
     return (
         neighbour != NONE
@@ -102,13 +104,15 @@ def is_dead(net, here, now):
 
 @inner
 def eats_copy(net, here, fault, now):
-    """A dead switch mirrors nothing, whichever of its faults the drop is put down to."""
+    """Whether the drop takes the packet's copy too. A dead switch mirrors nothing, whichever of its faults the drop is
+    put down to."""
     return net.events[fault].eats_mirror != 0 or is_dead(net, here, now)
 
 
 @inner
 def only_damages(net, here, fault):
-    """Bit errors spoil the frame check, which a cut-through switch reads only when the frame is on its way."""
+    """Whether the fault only damages the frame, which then goes on. Bit errors spoil the frame check, which a
+    cut-through switch reads only when the frame is on its way."""
     return (
         net.nodes[here].traits & CUTS_THROUGH != 0
         and fault.kind == LOSS

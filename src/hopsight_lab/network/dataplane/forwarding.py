@@ -68,7 +68,8 @@ ONLY_ROUTES = (
 
 @inner
 def _forget_stored(net):
-    """The packet has changed or gone, so later copies cannot share the bytes of the earlier ones."""
+    """Lets go of the packet's stored bytes. The packet has changed or gone, so later copies cannot share the bytes of
+    the earlier ones."""
     current = net.current[0]
     refer(net, current.stored, current.references)
     current.stored = current.references = 0
@@ -124,7 +125,7 @@ def _copy_early(net, here, ahead, leaving_at, now):
 
 @inner
 def _is_background_loss(net, here):
-    """It is drawn at the rate of the worst switch that there can be, and each takes its own share of that."""
+    """Whether background takes the packet. It is drawn at the worst switch's rate, of which each takes its share."""
     current = net.current[0]
     current.hops_until_loss -= 1
     if current.hops_until_loss:
@@ -183,7 +184,7 @@ def _cross(net, here, behind, ahead, leaving_at, now):
 
 @inner
 def _coast(net, here, behind, goal, flow):
-    """Most hops: an unmarked packet passes switches that do nothing but route it. Says where that ends."""
+    """Carries an unmarked packet past the switches that do nothing but route it, and returns where that ends."""
     current, hops = net.current[0], 0
     if goal == NONE or _is_marked(net) or current.is_damaged:
         return here, behind
@@ -201,7 +202,7 @@ def _coast(net, here, behind, goal, flow):
 
 @inner
 def _hold(net, until):
-    """A stalled host keeps its reset. False if there is no room for it."""
+    """Holds a stalled host's reset until then. False if there is no room for it."""
     entry = schedule(net.reply_wheel, until)
     if entry:
         net.held_probes[entry], net.held_wire_times[entry] = net.probe[0], net.current[0].wire_at
@@ -222,7 +223,7 @@ def _route_of(net, at):
 
 @inner
 def _next_hop(net, here, goal, flow):
-    """NONE if there is none, with the event that is the reason, if any, in `current.refused_by`."""
+    """The next hop; or NONE, with the event that is the reason, if any, in `current.refused_by`."""
     current = net.current[0]
     if goal == NONE or goal == here or current.refused_by != NONE:  # noqa: SIM109
         return NONE

@@ -86,7 +86,7 @@ def five_tuple_hash(addresses, ports, carried):
 
 @inner
 def flow_hash(data, at):
-    """Of the addresses, the protocol and any flow label, and of the ports if this header is TCP's."""
+    """A hash of the addresses, the protocol and any flow label, and of the ports if this header is TCP's."""
     ports = get32(data, at + header_bytes(data, at)) if protocol(data, at) == TCP else 0
     if is_ipv6(data, at):
         addresses, label = mix(source_of(IPV6, data, at)) ^ destination_of(IPV6, data, at), get32(data, at) & 0xFFFFF
@@ -137,14 +137,15 @@ def write_ipv6(data, at, length, tos, label, carried, source, destination):
 
 @inner
 def ipv6_sum(data, at, end):
-    """Of what the packet carries, with its pseudo-header."""
+    """The checksum's sum of what the packet carries, with its pseudo-header."""
     length = end - at - IPV6.header_bytes
     return fold(word_sum(data, at + IPV6.source_at, end - at - IPV6.source_at) + protocol(data, at) + length)
 
 
 @inner
 def tcp_checksum_holds(data, at, end):
-    """The addresses lie just before the segment, so one sum covers them and it. It is taken in the machine's order."""
+    """Whether the TCP checksum is right. The addresses lie just before the segment, so one sum covers them and it. It
+    is taken in the machine's order."""
     if is_ipv6(data, at):
         return ipv6_sum(data, at, end) == 0xFFFF
     total, rest = TCP + end - at - IP_BYTES, at + SMALLEST_PROBE_BYTES

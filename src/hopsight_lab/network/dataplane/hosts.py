@@ -109,7 +109,8 @@ def _write_rejection(frame, at, end):
 
 @inner
 def _free_at(host, now):
-    """Now, or the end of the stall that this host is in. Its stalls follow from its own dice alone."""
+    """When the host can answer: now, or at the end of the stall that it is in. Its stalls follow from its own dice
+    alone."""
     while now >= host.busy_until:
         host.dice = later(host.dice, 1)
         bits = mix(host.dice)

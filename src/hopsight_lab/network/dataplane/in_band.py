@@ -32,7 +32,8 @@ def _nearest_prober(net, switch):
 
 @inner
 def _is_dropped(net, here, behind, ahead, is_over_ipv6, size, flow, wire_at, now):
-    """`behind` is NONE at the switch that made the copy, where it passes no ingress port."""
+    """Whether a copy that crosses the fabric is dropped at this switch. `behind` is NONE at the switch that made the
+    copy, where it passes no ingress port."""
     congested, slot = net.links[link_to(net, here, ahead)].congested, 0
     while net.nodes[here].events >> slot:
         index, is_congestion, slot = event_in(net, here, slot), congested >> slot & 1, slot + 1

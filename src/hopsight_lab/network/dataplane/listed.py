@@ -34,7 +34,7 @@ def all_distances(port_start, peers, switches):
 
 @inner
 def listed_row(net, node):
-    """Of a switch or a prober, in `distances` and `port_start`."""
+    """The row of a switch or a prober in `distances` and `port_start`."""
     shape = net.settings[0]
     return np.int64(node) if node < shape.first_nic else node - shape.first_prober + shape.first_nic
 
@@ -47,7 +47,7 @@ def bond_mate(net, node):
 
 @inner
 def listed_way(net, here, goal, number):
-    """That one of the next hops on a shortest path, or NONE; and how many there are. Each parallel link counts."""
+    """The next hop of that number on a shortest path, or NONE; and how many there are. Each parallel link counts."""
     listed, switches, target = net.listed, net.settings[0].first_nic, net.nodes[np.uint32(goal)]
     row, column = listed_row(net, target.switch), listed_row(net, here)
     if here == target.switch or (target.tier == PROBER and listed.distances[row, column] == 1):

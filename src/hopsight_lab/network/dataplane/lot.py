@@ -32,20 +32,20 @@ def start_of(lot, packet):
 
 @inner
 def tail_slot(at):
-    """Its row in a table of what is known of tails."""
+    """A tail's row in a table of what is known of tails."""
     return np.uint64(at >> TAIL_PLACE_BITS & KEPT_TAILS - 1)
 
 
 @inner
 def forget_tails(table):
-    """Their sender may since have written others in the same places."""
+    """Forgets the known tails, since their sender may have written others in the same places."""
     for known in table:
         known.length = 0
 
 
 @inner
 def copy_packet(target, to, lot, packet, skipped):
-    """All but its first `skipped` bytes, which are no part of its tail."""
+    """Copies all of a packet but its first `skipped` bytes, which are no part of its tail."""
     head = lot.size - lot.tail - skipped
     copy_bytes(target, to, lot.data, start_of(lot, packet) + skipped, head)
     if lot.tail:

@@ -130,7 +130,7 @@ def _sift(order, fresh, root, count):
 
 @inner
 def _number_by_turns(net, order, count):
-    """Heapsort, which needs no memory of its own."""
+    """Numbers the copies in the order in which they were made. It uses heapsort, which needs no memory of its own."""
     for root in range(count // 2 - 1, -1, -1):
         _sift(order, net.fresh, root, count)
     for last in range(count - 1, 0, -1):

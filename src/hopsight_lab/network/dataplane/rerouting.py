@@ -40,8 +40,8 @@ def off_by(net, switch):
 
 @inner
 def _closed_by(net, here, ahead, goal):
-    """NONE if a shortest path through `ahead` is left, or else an event that closes one. A depth-first search,
-    which ends at a host's ToR: a rack is announced whatever its hosts do."""
+    """An event that closes a shortest path through `ahead`; NONE if one is left. A depth-first search, which ends at a
+    host's ToR: a rack is announced whatever its hosts do."""
     last, other_last, depth = net.nodes[goal].switch, net.nodes[bond_mate(net, goal)].switch, 0
     cause = off_by(net, last)
     if cause != NONE and off_by(net, other_last) != NONE:
@@ -105,7 +105,8 @@ def _is_last_switch(net, here, goal):
 
 @inner
 def sending_nic(net, nic, flow):
-    """A bond hashes each flow to one of its members whose link is up, whichever the packet before came in by."""
+    """The NIC by which a host sends this flow. A bond hashes each flow to one of its members whose link is up,
+    whichever the packet before came in by."""
     mate = bond_mate(net, nic)
     if mate == nic:
         return mate

@@ -45,7 +45,7 @@ def equal_choices(net, here, goal):
 
 @inner
 def nth_choice(net, here, goal, first, number):
-    """In a generated Clos they are numbered in a row."""
+    """The next hop of that number. In a generated Clos they are numbered in a row."""
     return listed_way(net, here, goal, number)[0] if net.settings[0].is_listed and number else first + number
 
 
@@ -81,8 +81,8 @@ def _choices_in_clos(net, here, goal):
 
 @inner
 def _downward_choices(net, here, goal):
-    """Between planes, or between two spines, paths that turn below are as short as those that turn above.
-    Their next hops, as the first, how many, and the step from one to the next."""
+    """The next hops downwards, as the first, how many, and the step from one to the next. Between planes, or between
+    two spines, paths that turn below are as short as those that turn above."""
     shape, node, target = net.settings[0], net.nodes[np.uint32(here)], net.nodes[np.uint32(goal)]
     if node.tier == SPINE and target.tier == SPINE and target.plane == node.plane:
         return shape.first_leaf + node.plane, (shape.first_tor - shape.first_leaf) // shape.planes, shape.planes

@@ -44,7 +44,8 @@ def keep(net, probe):
 
 @inner
 def settle(net):
-    """The probe's fate is final. It is kept if it is in the sample, or if a switch or its prober's NIC harmed it."""
+    """Records the probe's final fate. It is kept if it is in the sample, or if a switch or its prober's NIC harmed
+    it."""
     probe, tally = net.probe[0], net.tally[0]
     if not is_recorded(net, probe.sent_at):
         return

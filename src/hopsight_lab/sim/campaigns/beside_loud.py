@@ -30,7 +30,7 @@ def beside_loud(random: Random) -> Draft:
 
 
 def _fabric(random: Random) -> dict[str, Any]:
-    """Two pods and small racks, since a run's cost grows with its switches and hosts."""
+    """A fabric of two pods and small racks, since a run's cost grows with its switches and hosts."""
     links, levels = random.choice([1, 1, 1, 2, 4]), random.choice([2, 4, 4, 4])
     return {
         "levels": levels,

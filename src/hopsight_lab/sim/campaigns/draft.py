@@ -71,7 +71,7 @@ class Draft:
         return {"at": draws.moment(self.random, 0, self.duration - lasts), "for": lasts}
 
     def add(self, event: Event | dict[str, Any]) -> None:
-        """Takes it, whatever else is going on."""
+        """Adds the event, whatever else is going on."""
         self._events.append(parse_event(event, "campaign") if isinstance(event, dict) else event)
 
     def place(self, fields: Event | dict[str, Any]) -> bool:

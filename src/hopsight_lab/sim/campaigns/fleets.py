@@ -50,7 +50,7 @@ def underlay(random: Random) -> Draft:
 
 
 def _two_fabrics(random: Random) -> tuple[Draft, TopologyFile]:
-    """Each has one prober, or two."""
+    """Two fabrics, each with one prober or two."""
     draft = Draft(random, random.choice([SHORT_RUN_S, LONG_RUN_S]), tors_per_pod=2, **HALVED, **PLAIN)
     draft.machines = Machines(probers=random.choice([2, 2, 4]), analyzers=2)
     wirings.split_in_two(topology := topology_of(draft.scenario("draft")))

@@ -17,7 +17,8 @@ ROUTINE = [routine.links_shut, routine.light_congestion, routine.spraying]
 
 
 def cells(random: Random) -> Draft:
-    """Each pod is a cell. One analyzer's machine after another fails, which excuses no deadline."""
+    """Faults in a fabric of several cells. Each pod is a cell. One analyzer's machine after another fails, which
+    excuses no deadline."""
     draft = Draft(random, DAY_S, **SMALL)
     draft.machines, draft.more = Machines(probers=2, analyzers=3), {"probing": Probing(cell_size=8)}
     routine.add_routine(draft, [*ROUTINE, routine.hosts_off, routine.surges, routine.switch_away])

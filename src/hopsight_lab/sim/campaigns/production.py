@@ -59,7 +59,7 @@ def working_day(random: Random, **shape: Any) -> Draft:
 
 
 def with_faults(draft: Draft, shapes: dict[str, int], lengths_s: tuple[int, ...], loud: bool = False) -> Draft:
-    """Faults begin in waves, which fits more of them in than any other order does."""
+    """Fills the draft with faults. Faults begin in waves, which fits more of them in than any other order does."""
     random, waves = draft.random, (1, 17, 28, 34, 42)
     for _ in range(TRIES_PER_SWITCH * len(draft.layout.switches)):
         lasts, wave = random.choice(lengths_s), random.choice(waves)

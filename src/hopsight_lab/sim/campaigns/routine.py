@@ -12,7 +12,7 @@ ANY_TIER = ("tor", "leaf", "spine", "border")
 
 
 def _lasting(draft: Draft) -> dict[str, float]:
-    """Half of all conditions were there before the scenario began."""
+    """When a condition begins and ends. Half of all conditions were there before the scenario began."""
     return draft.span(12, 30) if draft.random.random() < 0.5 else {"at": 0}
 
 
@@ -105,7 +105,7 @@ def hosts_swapped(draft: Draft) -> None:
 
 
 def surges(draft: Draft) -> None:
-    """One or two racks are stalled at any time."""
+    """Adds surges of hosts. One or two racks are stalled at any time."""
     for start in range(0, int(draft.duration) - 10, 10):
         draft.add(draws.draw_surge(draft.random, draft.pick("tor"), moment(draft.random, start, start + 5), 12))
 

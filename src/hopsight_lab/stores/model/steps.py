@@ -46,7 +46,8 @@ class Model:
                 yield "catches up", number, _caught_up(state, number)
 
     def writes(self, state: State) -> Steps:
-        """The leader and one follower hold it. A write that is never confirmed may be lost, so it is left out."""
+        """The steps in which a write is confirmed, once the leader and one follower hold it. A write that is never
+        confirmed may be lost, so it is left out."""
         if (leader := state.leader) is None or all(store.phase < Phase.public for store in state.stores):
             return
         written = state.with_store(leader, in_use=state.stores[leader].in_use._replace(has_write=True))
@@ -199,7 +200,8 @@ def stopped(state: State, me: int) -> State:
 
 
 def _killed(state: State, me: int, disk: Store) -> State:
-    """A store that is down differs from one that is slow only if it has been given up, and is not waited for."""
+    """The state after a store is killed, and left with that disk. A store that is down differs from one that is slow
+    only if it has been given up, and is not waited for."""
     marks = {"first_start": disk.first_start, "gone": disk.gone, "emptied": disk.emptied}
     state = stopped(state.with_store(me, **Store(in_use=disk.in_use, aside=disk.aside)._asdict() | marks), me)
     return state.with_store(me, phase=Phase.down) if any(me in store.gone for store in state.stores) else state
@@ -225,7 +227,7 @@ def _is_caught_up(state: State, me: int) -> bool:
 
 
 def _can_answer(state: State, me: int) -> bool:
-    """etcd answers once an entry of its own is committed and applied."""
+    """Whether this store can answer a client. etcd answers once an entry of its own is committed and applied."""
     return _is_caught_up(state, me) and sum(s.runs and _is_caught_up(state, n) for n, s in enumerate(state.stores)) > 1
 
 

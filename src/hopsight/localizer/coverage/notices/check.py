@@ -44,7 +44,7 @@ class Source(Protocol):
     def find(self, now: float) -> Iterator[Finding]: ...
 
     def refutes(self, finding: Finding, now: float) -> bool:
-        """Of one that it no longer reports: whether it is shown to be over, or to have another cause."""
+        """Whether a finding that is no longer reported is shown to be over, or to have another cause."""
         ...
 
 
@@ -130,7 +130,7 @@ class Check:
             spell.notice = None
 
     def review(self, sources: Iterable[Source], now: float) -> list[Spell]:
-        """Those that are to be told, the most urgent first."""
+        """The findings that are to be told, the most urgent first."""
         spells, found, ruled_out = self._spells, set(), cache(partial(self._with_rivals, now=now))
         if now - self._reviewed_at > SILENT_S:  # another localizer was in charge, and may have seen them end
             spells.clear()
@@ -168,8 +168,8 @@ class Check:
         return found
 
     def notices(self, told: list[Spell], now: float) -> list[Notice]:
-        """One for each, and after them those that are still inherited. Their time runs from their last finding, or
-        localizers that keep failing would hand them on for ever."""
+        """A notice for each told spell, and after them those that are still inherited. Their time runs from their last
+        finding, or localizers that keep failing would hand them on for ever."""
         if now - self._inherited_at > SAME_TROUBLE_S:
             self._inherited.clear()
         notices = [spell.notice or self._word(spell) for spell in told]
@@ -180,7 +180,7 @@ class Check:
         return self._unfound_s.get(_key(notice), 0.0) + now - self._inherited_at
 
     def unfound_s(self, now: float) -> dict[str, float]:
-        """For the view that has the last `notices`."""
+        """For how long each inheritable notice of the last `notices` has not been found again."""
         seconds = [(notice, self._inherited_s(notice, now)) for notice in self._inherited.values()]
         seconds += [(it.notice, now - it.until) for it in self._spells.values() if it.until < now and it.notice]
         return {_key(notice): age_s for notice, age_s in seconds if RULES[notice.kind].is_inherited}

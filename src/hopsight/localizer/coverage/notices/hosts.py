@@ -37,7 +37,7 @@ KINDS = np.array([kind for kind, _ in SILENCES])
 
 
 def name_ports(fabric: Fabric, nics: tuple[int, ...]) -> str:
-    """For example: gpu4 (Ethernet8), gpu5 (Ethernet9)."""
+    """Names hosts with their ports, for example: gpu4 (Ethernet8), gpu5 (Ethernet9)."""
     named = ", ".join(f"{fabric.nic_host[nic]} ({interface_of_nic(fabric, nic)})" for nic in nics[:MOST_NAMED])
     return named + f" and {len(nics) - MOST_NAMED} more" * (len(nics) > MOST_NAMED)
 
@@ -50,9 +50,9 @@ def _of_silent_ports(fabric: Fabric, key: int, nics: tuple[int, ...]) -> Finding
 
 class Hosts:
     def __init__(self, site: Site, baselines: Baselines, deliveries: np.ndarray, passed_at: np.ndarray) -> None:
-        """Its decider keeps the last two up to date. `deliveries` has, for each ToR and fading over SILENT_S, the
-        census probes to its silent hosts with and without an egress copy. `passed_at` is when such a copy last showed a
-        probe leaving by each port."""
+        """The decider keeps `deliveries` and `passed_at` up to date. `deliveries` has, for each ToR and fading over
+        SILENT_S, the census probes to its silent hosts with and without an egress copy. `passed_at` is when such a copy
+        last showed a probe leaving by each port."""
         self._site, self._baselines, fabric = site, baselines, site.fabric
         self._deliveries, self._passed_at = deliveries, passed_at
         self.moved: dict[
@@ -88,8 +88,9 @@ class Hosts:
         return bool(is_over.any() or (finding.kind == "hosts_off" and self._is_reached(nics, now).any()))
 
     def _slow_racks(self, strays: dict[int, int]) -> Iterator[Finding]:
-        """Loopbacks visit no host, so their delay is the network's or the prober's. No loopback meets the queues at
-        the hosts' own ports, so the hosts are blamed only for more than any queue could add."""
+        """The findings about racks that answer late. Loopbacks visit no host, so their delay is the network's or the
+        prober's. No loopback meets the queues at the hosts' own ports, so the hosts are blamed only for more than any
+        queue could add."""
         fabric, baselines, sizes = self._site.fabric, self._baselines, np.diff(self._site.fabric.rack_start)
         # The late replies of a NIC that is really in another rack say nothing of this one.
         shares = baselines.hosts[:, TO_SLOW] / (baselines.hosts[:, SENT] + 1)
@@ -112,11 +113,12 @@ class Hosts:
                 yield Finding("slow_replies", tor, f"{late}: the hosts may be the cause, or a queue on the way")
 
     def _is_reached(self, nics: np.ndarray, now: float) -> np.ndarray:
-        """A ToR makes no egress copy for a port that is down."""
+        """Whether a probe has lately been seen to leave for each NIC. A ToR makes no egress copy for a port that is
+        down."""
         return self._passed_at[self._site.graph.nic_port[nics]] >= now - ACTIVE_S
 
     def _silent_ports(self, strays: dict[int, int], now: float) -> Iterator[Finding]:
-        """Their ToR must have copied probes for them that got no reply. Otherwise they have had no chance to answer."""
+        """Finds silent NICs that had a chance to answer, since their ToR has copied probes for them."""
         fabric, nics = self._site.fabric, self._baselines.silent_nics(now)
         if not len(nics):
             return
@@ -157,7 +159,7 @@ class Hosts:
         return hosts, np.argsort(hosts, kind="stable"), np.append(0, np.cumsum(np.bincount(hosts)))
 
     def _note_other_ports(self, nics: np.ndarray, now: float) -> None:
-        """Of the hosts of the silent NICs. A port that is not being probed says nothing either way."""
+        """Notes whether the other ports of the silent NICs' hosts answer. Unprobed ports say nothing."""
         baselines, (hosts, by_host, starts) = self._baselines, self._by_host
         places, firsts = spans(starts[hosts[nics]], starts[hosts[nics] + 1])
         others = by_host[places]

@@ -47,7 +47,8 @@ class LastHop:
         self.ports.add(rows)
 
     def review(self, now: float) -> None:
-        """A standby makes no views. Its sums must fade all the same, or it would take over with losses long past."""
+        """Updates the loss at the hosts' ports. A standby makes no views. Its sums must fade all the same, or it would
+        take over with losses long past."""
         self.ports.review(now)
         if now - self._viewed_at > SILENT_S:
             self._weigh(now)
@@ -69,7 +70,7 @@ class LastHop:
         return bool(is_partners) or self._reasons[finding.node] in (Reason.alert_open, Reason.maintenance)
 
     def _is_explained(self, nic: int) -> bool:
-        """By a fault that has been shown at that port, or by hosts that limit their replies."""
+        """Whether a NIC's loss is explained by a fault proved at its port, or by hosts that limit their replies."""
         evidence, tor = self._evidence, self._site.fabric.nic_switch[nic]
         is_proved = (
             evidence.known.faults["rate"][tor] and evidence.known.faults["port"][tor] == self._site.graph.nic_port[nic]
@@ -105,9 +106,9 @@ class LastHop:
 
 @hot
 def _count_at_hosts(known, rows, shares, quiet, at_hosts):
-    """Less the replies that were lost further on, and only seem not to have left their hosts since copies are
-    missing. Where known faults leave such copies too, each counts for so little that the sum is above the `quiet` rate
-    only if the hosts' own share is."""
+    """Counts losses at hosts, less the replies that were lost further on and only lack their copies. Where known faults
+    leave such copies too, each counts for so little that the sum is above the `quiet` rate only if the hosts' own share
+    is."""
     for row in rows:
         loss, tor = row["loss"], row["path"][row["loss"]["outward_hops"]]["node"]
         if loss["nic"] >= 0 and loss["flags"] < SLOW_HOST and not loss["flags"] & UNMARKED:

@@ -42,7 +42,7 @@ TEST = np.dtype(
 
 
 def of_lossy_ports(fabric: Fabric, tor: int, rates: dict[int, float]) -> Finding:
-    """`rates` is by NIC."""
+    """The finding for a ToR's lossy ports, whose `rates` are by NIC."""
     low, high = (f"{float(f'{100 * rate:.1g}'):g}%" for rate in (min(rates.values()), max(rates.values())))
     share, ports = low if low == high else f"{low} to {high}", name_ports(fabric, tuple(rates))
     text = f"about {share} of probes vanish between it and {ports}: at its port, in the cable, or in the server"
@@ -88,7 +88,7 @@ class PortLoss:
         return np.where(is_measured, ((most + 3 + 1.7 * np.sqrt(most)) / (fewest + 1)).clip(max=1), 1)
 
     def review(self, now: float) -> None:
-        """Call it before `Baselines.counts` are cleared."""
+        """Updates each NIC's test of its loss. Call it before `Baselines.counts` are cleared."""
         baselines, tors = self._baselines, slice(self._site.fabric.first_tor, len(self._site.fabric))
         seconds, self._reviewed_at = now - self._reviewed_at, now
         boosted = NIC_BOOST * baselines.boosted[tors]  # that part of a boost goes to the NIC that lost a probe
@@ -139,8 +139,8 @@ class PortLoss:
         tests["is_lossy"] = tests["odds"] >= needed
 
     def _rates_beside(self, new: np.ndarray, racks: np.ndarray, sent: np.ndarray, seconds: float) -> np.ndarray:
-        """By whether marked, and NIC: the most that it would lose if it were like the others of its rack, which got
-        the probes `sent`. That is by the last few seconds, or by this review alone, in which a fault may have begun."""
+        """The most that each NIC would lose, by whether marked, if it were like the others of its rack, which got the
+        probes `sent`. That is by the last few seconds, or by this review alone, in which a fault may have begun."""
         lost = np.array([np.bincount(racks, own, len(self._sizes)) for own in new])
         worst = np.zeros_like(lost)
         np.maximum.at(worst, (np.arange(2)[:, None], racks), new)
@@ -161,8 +161,8 @@ class PortLoss:
 
 @hot
 def _count(known, rows, new, slow_at):
-    """Not those that copies show to have been lost elsewhere, nor the ends of runs, which a host's policer takes. Nor
-    replies that a known loud fault further on would often take, and leave with no copy."""
+    """Counts each NIC's losses. It leaves out those that copies place elsewhere, the ends of runs, which a host's
+    policer takes, and replies that a known loud fault further on would often take with no copy."""
     for row in rows:
         loss = row["loss"]
         is_here = not is_placed(row) or row["path"][row["seen_at"]]["weights"][HOST] == 1

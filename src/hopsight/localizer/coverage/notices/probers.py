@@ -44,7 +44,8 @@ class Probers:
         _count_by_end(rows if self._only_top else rows[:0], self._lost)  # always called, so the warm-up compiles it
 
     def fade(self, now: float) -> None:
-        """A standby does so too, or it would tell of long past losses as it took over."""
+        """Lets the counts of losses fade. A standby does so too, or it would tell of long past losses as it took
+        over."""
         fade, self._faded_at = math.exp((self._faded_at - now) / ACTIVE_S), now
         self._bounced *= min(fade, 2 * ENOUGH / (self._bounced.sum() + 1))  # or heavy loss would linger
         self._lost *= min(fade, 4 * ENOUGH / (self._lost.sum() + 1))
@@ -91,23 +92,24 @@ class Probers:
                 yield Finding("prober_loss", node, ON_ALL_LINKS)
 
     def _only_lossy_link(self, prober: int, bounced: np.ndarray) -> int:
-        """Of its several top switches, the one by way of which it lost nearly all those loopbacks; or NONE."""
+        """The one top switch by way of which a prober lost nearly all those loopbacks; or NONE."""
         is_on_one = bounced.max() > BEYOND_CHANCE and bounced.sum() - bounced.max() < TINY_SHARE * bounced.max()
         return int(bounced.argmax()) if is_on_one and len(ports_of(self._site.graph, prober)) > 1 else NONE
 
     def _loses_before(self, top: int, prober: int) -> bool:
-        """What a prober's only switch drops with its copies leaves the same trace as what the prober drops. So do a
-        few of the losses further on, whose first copy went missing."""
+        """Whether probes vanish between a prober and its only switch. What a prober's only switch drops with its copies
+        leaves the same trace as what the prober drops. So do a few of the losses further on, whose first copy went
+        missing."""
         self._lost[prober] *= not self._evidence.known.faults["rate"][top]  # or they would outlast its alert
         further_on, at_own_end = self._lost[prober]
         return bool(at_own_end > 2 * BEYOND_CHANCE + further_on)
 
     def refutes(self, finding: Finding, now: float) -> bool:
-        """A prober says in every report whether it is cut off."""
+        """Whether the evidence ends that finding. A prober says in every report whether it is cut off."""
         return finding.text == CUT_OFF
 
     def _do_all_lose(self, tops: np.ndarray, now: float) -> bool:
-        """On their links to the probers, and none of them can be told from the probers."""
+        """Whether all those top switches lose on their links to the probers, and none can be told from the probers."""
         for top in tops.tolist():
             trial = self._trials.get(top)
             if (
@@ -124,8 +126,8 @@ class Probers:
         return bool(len(since) > 1 and (until - since > SILENT_S / 2).all() and (now - until < SILENT_S / 2).all())
 
     def _is_alone_in_losing(self, trial: Trial, bounced: np.ndarray, now: float) -> bool:
-        """With no other prober to clear the borders, its only rival is that all of them lose alike on their links to
-        it. No proof can rule that out."""
+        """Whether a lone prober's only rival is that all the borders lose alike on their links to it. No proof can rule
+        that out."""
         is_stuck = trial.wait is Wait.rival and trial.rival == NONE and now - trial.promising_since > SILENT_S
         is_alike = np.count_nonzero(bounced > max(BEYOND_CHANCE, bounced.max() / BEYOND_CHANCE)) > 1
         is_explained = self._evidence.known.faults["rate"][
@@ -137,7 +139,7 @@ class Probers:
 
 
 def _unshared_tops(site: Site) -> dict[int, int]:
-    """Of a domain's several probers, those that have one switch and have it to themselves."""
+    """The switch of each prober that has only one, and shares it with none of its domain's other probers."""
     graph, probers = site.graph, range(len(site.fabric), site.nodes)
     tops = {at: graph.peer[ports_of(graph, at)].tolist() for at in probers if domain_at(site.fabric, at).probers[1:]}
     return {node: own[0] for node, own in tops.items() if len(own) == len(ports_of(graph, own[0], UPPER)) == 1}
@@ -153,8 +155,8 @@ def _count_bounced(rows, bounced):
 
 @hot
 def _count_by_end(rows, lost):
-    """A loss is at its prober's own end if it was last seen at its last switch; or at none, though the first copied
-    the rest of its run."""
+    """Counts each prober's losses by whether they were at its own end. A loss is at its prober's own end if it was last
+    seen at its last switch; or at none, though the first copied the rest of its run."""
     for row in rows:
         loss = row["loss"]
         if loss["flags"] & SCATTERED and not loss["flags"] & UNMARKED:
