@@ -100,7 +100,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (949)
+## Fixed (950)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -360,6 +360,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [KEEP3](KEEP3.md) | Two clusters with one archive delete each other's outcomes | lost data | `ledger/archive/test_shared_archive.py` |
 | [KEEP4](KEEP4.md) | `mirror-config --out` replaces a link, and loses a file's mode | other | `cli/test_switches.py` |
 | [KEEP5](KEEP5.md) | Two steps are compiled on duty | late or missed | `cli/test_warm_up.py` |
+| [KIND1](KIND1.md) | Heavy outages that only sprayed probes had met were called a black hole | wrong answer | `lab/sim/test_kinds.py` |
 | [L1](L1.md) | Every border is paged for a prober's own loss | wrong answer | `lab/sim/test_lone_prober.py` |
 | [L2](L2.md) | A sound leaf is paged above ToRs that police IP-in-IP | wrong answer | `localizer/test_policed_neighbours.py` |
 | [L3](L3.md) | Acknowledging a warning can cancel its page for good | late or missed | `localizer/test_rise_to_critical.py` |

@@ -6,6 +6,7 @@ import pytest
 
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation
+from hopsight_lab.sweep.jobs import Job, scenario_of
 
 FABRIC = {"pods": 2, "tors_per_pod": 3, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 10}
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": [5, 800], "busy_hosts": 0.01}
@@ -80,3 +81,9 @@ def test_random_loss_is_not_called_a_black_hole_for_the_flows_that_a_neighbour_k
     for seed in range(3):
         claims = Simulation(Scenario.model_validate(fields | {"seed": seed})).run(until=7).claims
         assert {alert.kind for alert in claims if alert.switch == "border-1"} == {"loss"}, seed
+
+
+def test_outages_that_only_sprayed_probes_have_met_are_not_called_a_black_hole() -> None:
+    """A third of the time is lost on one link. Each of those probes is a run of its own, as if the loss were random."""
+    record = Simulation(scenario_of(Job("loud", 85001001))).run(until=5)
+    assert {alert.kind for alert in record.alerts if alert.switch == "leaf-1-3"} == {"loss"}

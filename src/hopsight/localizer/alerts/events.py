@@ -398,6 +398,7 @@ class Events:
         is_unlike = np.count_nonzero(flags & np.where(is_pinned, WHOLE_RUN, SCATTERED) * is_telling) > 1
         is_unlike |= proof.takes_all_flows or proof.shape.takes_all_flows
         by_runs, by_flows = fault["pattern"] != RANDOM, fault["pattern"] == FLOWS
+        by_runs |= bool(fault["rate"] > LOUD and (arrived == 1).all())  # single probes cannot rule outages out
         is_black_hole = evidence.flows.is_black_hole(fault, by_runs, now, by_flows, bool(is_unlike))
         may_be_dead = not (has_passed or is_reached) or evidence.lifeless_at[node] > now - ACTIVE_S
         is_black_hole &= not proof.shape.splits_flows and not (may_be_dead and fault["mode"] == EATEN)
