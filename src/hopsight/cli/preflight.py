@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
-UNTESTED = "mirror_untested", "limit_untested", "beyond", "left_out"  # kinds of finding
+UNTESTED = "mirror_untested", "limit_untested", "mtu_untested", "beyond", "left_out"  # kinds of finding
 
 
 @app.command(rich_help_panel=PANEL)
@@ -47,6 +47,10 @@ def preflight(
             help="Also measure each mirror's limit, with up to so many large probes a second. It is overrun.",
         ),
     ] = None,
+    mtu: Annotated[
+        int | None,
+        typer.Option(min=1501, max=9216, metavar="BYTES", help="Also find the links that pass no IP packet so large."),
+    ] = None,
     out: Annotated[Path | None, typer.Option(help="Write the topology here, with the mirrors as measured.")] = None,
     config_file: ConfigFile = None,
     as_json: AsJson = False,
@@ -57,6 +61,7 @@ def preflight(
     from hopsight.preflight.interfaces import Interfaces
     from hopsight.preflight.judge import judge
     from hopsight.preflight.limits import measure_limits, seconds_for_each
+    from hopsight.preflight.mtu import check_uplinks, measure_mtu
     from hopsight.preflight.report import Report
     from hopsight.preflight.survey import Survey
     from hopsight.topology.addresses import families_of
@@ -75,6 +80,8 @@ def preflight(
     if not surveys[0].switches:
         raise BadInput(f"--only: {name} reaches none of those switches")
     wire, total = Interfaces(config, name, fabric, interface, copies or []), sum(map(Survey.most_probes, surveys))
+    if mtu:
+        check_uplinks(config.probers[name].uplinks.values(), mtu)
     print(f"Sending about {total:,} probes, which takes about {math.ceil(total / rate) + 5:,} s.", file=sys.stderr)
     with Console(stderr=True).status("probing") as progress:
 
@@ -83,7 +90,12 @@ def preflight(
 
         for survey in surveys:
             survey.run(wire, rate, show)
-    report = Report.of_families({survey.family: judge(survey, described) for survey in surveys})
+    reports = {survey.family: judge(survey, described) for survey in surveys}
+    if mtu:
+        print("Trying jumbo frames, which takes half a minute more if some link drops them.", file=sys.stderr)
+        for survey in surveys:
+            measure_mtu(survey, mtu, reports[survey.family])
+    report = Report.of_families(reports)
     if limits:
         seconds = math.ceil(len(surveys[0].switches) * seconds_for_each(limits))
         print(f"Measuring the mirrors' limits, which takes about {seconds:,} s.", file=sys.stderr)

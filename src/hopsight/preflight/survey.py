@@ -73,6 +73,12 @@ class Survey:
     def has_address(self, switch: int) -> bool:
         return bool(self._has_address[switch])
 
+    def reaches(self, switch: int) -> bool:
+        return bool(self._reached[switch])
+
+    def can_probe(self, nic: int) -> bool:
+        return bool(self._is_addressed[nic])
+
     def most_probes(self) -> int:
         return len(self._planned) + BURST * len(self.switches)
 
@@ -127,6 +133,10 @@ class Survey:
             for _, mark, nic in product(range(math.ceil(LEAST_TO_RACK / len(nics))), self.probing.marks, nics):
                 yield Probe(Test.host, (), (mark,), nic)
             yield from (Probe(Test.host, (), (dscp,), nic, is_large=True) for dscp, nic in product(dscps, nics))
+
+    def send(self, probes: list[Probe]) -> list[Probe]:
+        """More of them, after `run`. Each has its answer when this returns."""
+        return self._send(probes, AT_ONCE)
 
     def _send(self, probes: list[Probe], at_once: int) -> list[Probe]:
         for start in range(0, len(probes), at_once):
