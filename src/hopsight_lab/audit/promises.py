@@ -103,6 +103,7 @@ WITH_NOTHING_LOST: Checks = {
     answers.a_label_stands_and_keeps_its_start_and_end: [73, 123],
     answers.between_is_true_of_each_job: [72, 123],
     answers.an_unsafe_drain_is_never_called_safe: [74],
+    answers.a_pause_is_named_at_its_own_port_and_in_time: [128],
 }
 AFTER_LOSSES: Checks = {
     going_back.only_what_no_disk_kept_is_lost: [3, 37],

@@ -1,4 +1,4 @@
-"""Chores that ask about jobs and drains, and that ask for changes while the stores are away."""
+"""Chores that ask about jobs, drains and pauses, and that ask for changes while the stores are away."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -39,6 +39,15 @@ def ask_to_drain(site: Site, api: Api, chore: dict) -> dict:
                     if answer.status_code != 503:
                         answers.append({"asked_at": asked_at, "verdict": answer.raise_for_status().json()["verdict"]})
     return {"answers": answers}
+
+
+def watch_pauses(site: Site, api: Api, chore: dict) -> dict:
+    """Asks the nodes in turn at which ports a lossless queue is paused."""
+    readings, until = [], time.time() + chore["for"]
+    while time.time() < until and not api.stop.wait(0.25):
+        pauses = api.insist("GET", "/delay").raise_for_status().json()["pauses"]
+        readings.append({"seen_at": time.time(), "ports": [[pause["switch"], pause["peer"]] for pause in pauses]})
+    return {"readings": readings}
 
 
 def ask_without_stores(site: Site, api: Api, chore: dict) -> dict:

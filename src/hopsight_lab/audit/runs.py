@@ -298,6 +298,17 @@ def families(seed: int) -> Run:
     return Run(drawn | {"fabric": drawn["fabric"] | {"families": [4, 6]}}, chores)
 
 
+def lossless(seed: int) -> Run:
+    """At every other failure of a node, a server starts a storm of pause frames. The faults go on as in `singles`."""
+    draft, chance = Draft(seed), Random(seed)
+    draft.turns(*scenario.single_failures(chance)[:12])
+    for turn, rack in enumerate(chance.sample(range(TORS - 1), 6)):
+        storm = {"switch": f"tor-11-{rack}", "peer": f"host-11-{rack}-{chance.randrange(20)}"}
+        draft.add(FIRST_S + 2 * turn * TURN_S, FAULT_S, "pfc_storm", hold_ms=chance.choice([5, 10, 30]), **storm)
+    classes = {"classes": ["default", "storage"], "lossless": True}
+    return Run(draft.finish("lossless") | classes, [_chore(1, "watch_pauses", DURATION_S - 2)])
+
+
 def fabrics(seed: int) -> Run:
     """A front end, two planes and two rails. Each has one prober, so only the other nodes fail."""
     draft, chance = Draft(seed), Random(seed)
@@ -358,6 +369,7 @@ RUNS: dict[str, Callable[[int], Run]] = {
         rollbacks,
         changes,
         families,
+        lossless,
         fabrics,
     )
 }

@@ -1,7 +1,10 @@
-"""What `between` said of jobs, and `drain-check` of a drain that is unsafe."""
+"""What `between` said of jobs, `drain-check` of a drain that is unsafe, and `delay` of pauses."""
+
+from math import inf
 
 from hopsight_lab.audit.checks import Findings
 from hopsight_lab.audit.record import LIMIT_S, Record
+from hopsight_lab.checks.limits import AFTERMATH_S
 
 
 def a_label_stands_and_keeps_its_start_and_end(record: Record) -> Findings:
@@ -38,6 +41,22 @@ def an_unsafe_drain_is_never_called_safe(record: Record) -> Findings:
         if answer["verdict"] == "safe":
             yield f"`safe` at {record.when(answer['asked_at'])}"
     return _counted([answer["verdict"] for answer in answers])
+
+
+def a_pause_is_named_at_its_own_port_and_in_time(record: Record) -> Findings:
+    readings, storms, waits_s = [it for chore in record.chores("watch_pauses") for it in chore["readings"]], {}, []
+    for storm in record.events_of("pfc_storm"):
+        storms[storm["switch"], storm["peer"]] = start, _ = storm["started_at"], storm["ended_at"]
+        named = (it["seen_at"] for it in readings if [storm["switch"], storm["peer"]] in it["ports"])
+        waits_s.append(min(named, default=inf) - start)
+        if waits_s[-1] > LIMIT_S:
+            yield f"{waits_s[-1]:.1f} s for the storm at {storm['peer']}, from {record.when(start)}"
+    for reading in readings:
+        for switch, peer in reading["ports"]:
+            start, end = storms.get((switch, peer), (inf, inf))
+            if not start < reading["seen_at"] < end + AFTERMATH_S:
+                yield f"a pause is said to begin at {switch}:{peer} at {record.when(reading['seen_at'])}"
+    return f"{len(storms)} storms, named within {max(waits_s):.1f} s; {len(readings)} readings" if storms else None
 
 
 def _counted(verdicts: list[str]) -> str | None:

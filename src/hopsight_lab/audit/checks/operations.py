@@ -140,7 +140,8 @@ def a_full_ledger_stops_probing_says_so_and_resumes(record: Record) -> Findings:
     for chore in record.chores("unmount_archive"):
         end, sent_at = chore["ended_at"], record.wire["sent_at"]
         said = [r["seen_at"] for r in record.answers["status"] if "probing is stopped" in str(r["body"]["troubles"])]
-        if not any(chore["started_at"] < at < end for at in said):
+        said = [at for at in said if chore["started_at"] < at < end]  # the backlog after a restore can stop it too
+        if not said:
             yield "status never said that probing had stopped"
         elif sent := np.sum((sent_at > min(said) + FRESH_S) & (sent_at < end)):
             yield f"{sent} probes were sent after it said so"
