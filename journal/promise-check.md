@@ -1,12 +1,90 @@
 # The promises, checked from outside
 
+In no run was a page false, no node crashed, and no confirmed outcome, alert or acknowledgement was lost or changed.
+The crowded audit at 1,200 switches still **fails**: one fault in seven is late behind policed mirrors, and far too few switches read healthy ([K12](bugs/K12.md)).
+Paging without the stores had five bugs, [GAP2](bugs/GAP2.md) to [GAP6](bugs/GAP6.md), which are mended. [The audit at 12,000 switches](full-size-audit.md) and [a record of one hour](hours-record.md) have their own tables.
+
+## The last check
+
+**The question.** Do the promises of 0.3.0 hold for outside clients while nodes fail? The tester had written none of the system but the fixes below, and added P115 to P128 to the list.
+The audit got four new runs for them, `storeless`, `families`, `fabrics` and `lossless`, and two more webhooks in every run.
+
+Each run was made once, and all are listed. *Idle* is a virtual machine of 32 EPYC cores that ran at most two audits at once. *Busy* is one with 16 real cores at a load of 50 or more, whose times say little.
+
+### At 1,200 switches
+
+| promises | `crowded` 85703, idle | `crowded` 85701, 12 busy cores | `storeless` 85702, 12 busy cores | `storeless` 85723, idle |
+| --- | --- | --- | --- | --- |
+| fixes of this check | none | none | none | all up to GAP5 |
+| failures of nodes | 37 | 37 | 18 | 18 |
+| P14, P17, P20 no false page | held: 0 of 55 | held: 0 of 53 | held: 0 of 37 | held: 0 of 33 |
+| P15, P16 true evidence | held: 319 probes | held: 308 | held: 193 | held: 173 |
+| P5, P19 alerted in 10 s | **broken:** 47 of 55; three never, of which one harmed no probe | **broken:** 40 of 54; three never | held: 37 | **broken:** 33 of 37 (GAP6) |
+| P115 paged in 10 s without the stores | | | held: 27, within 7.6 s | **broken:** 23 of 27 (GAP6) |
+| P116 nothing confirmed meanwhile; a pause stops the probes | | | held: 46 requests | held: 46 |
+| P18, P48 true details; intervals on firing | held; 38 of 43 | **broken:** 2 of 53 ([OUT25](bugs/OUT25.md), [N4](bugs/N4.md)); 38 of 41 | held; 33 of 36 | held; 30 of 32 |
+| P21 one alert, resolved in 60 s | **broken:** 1 of 52 | held: 45 | held, but 12 all-clears were dropped and decided again (GAP2) | held: 33 |
+| P5 one failed node blinds nothing | **broken:** 1 of 367 readings ([K10](bugs/K10.md)) | **broken:** 13 of 309 | held: 247 | held: 267 |
+| P28 median healthy; half of them after a gap | **broken:** 19%; 9.3 s | **broken:** 8%; 15.3 s | 98%; **broken:** 9.1 s | held: 98%; 8.7 s |
+| P29 notices | **broken:** 1 false of 309 ([OUT21](bugs/OUT21.md)) | **broken:** 1 false of 317 ([NOT10](bugs/NOT10.md)), 1 missing | held: 7 | held: 7 |
+| P6 one outcome | held: 1,214 million | held: 863 million | held: 1,177 million | held: 1,385 million |
+| P7 the slowest outcome | held: 5.9 s | held: 9.1 s | **broken:** 14.8 s after the stores' return ([GAP7](bugs/GAP7.md)) | **broken:** 13.4 s |
+| P9 dropped probes called answered | held: 0 of 21 million | held: 0 of 14 million | held: 0 of 248,513 | held: 0 of 243,775 |
+| P2, P3, P8, P10 read again after everything was killed | held: 5.4 million outcomes, 205 events | held: 3.8 million, 188 | held: 5.4 million, 129 | held: 6.4 million, 114 |
+| P4 no crash; ready again | held: 5.3 s | held: 6.5 s | held: 6.3 s | held: 5.6 s |
+| P11 lookups | held: 433 | held: 329 | held: 400 | held: 477 |
+| P22 to P24 order, racing acknowledgements, lists | held: 176 requests | held: 164 | held: 118 | held: 102 |
+| P25 to P27, P30, P47 coverage and status | held: 458 readings | held: 390 | held: 622 | held: 655 |
+| P31, P35, P53, P119 pages, each once, and their ends | held: 43 | held: 51 | **broken:** 3 of 37 closed late (GAP3) | held: 33 |
+| P34, P120 webhooks' queues, `Retry-After` and 410 | P34 held | held: 188 events, 130 crashes | held: 129, 69 | held: 114, 72 |
+| P72 to P74, P123 labels, `between` and an unsafe drain | | | held: 6 jobs, 278 drains | held: 6, 302 |
+
+In `storeless` all three stores are away for two minutes. A ToR is dead for 30 s of them and another loses 1%, among faults of 0.1%, a killed analyzer and a paused prober. In both runs those two were paged in 10 s, and afterwards each was one alert.
+The median of healthy switches leaves those two minutes out. The request to pause took 8.5 s to stop the probes.
+
+### Smaller runs
+
+None had a false page. "Slow start" means that processes which were killed took two to four times as long to start as on the idle machine.
+
+| run, seed | machine | faults in time | slowest outcome | median healthy | broken |
+| --- | --- | --- | --- | --- | --- |
+| `families` 85720 | idle | 42 of 42 | 7.0 s | 94% | P30: `copies_unmatched` fell, which is mended |
+| `singles` 85728 | 8 busy cores | 48 of 48 | 10.5 s | 91% | P15: 1 of 260 listed probes (OUT21). P7, by a slow start |
+| `stutters` 85730 | 8 busy cores | 48 of 48 | 9.4 s | 92% | P5: 1 of 705 readings was blind, beside 600 readers. The drill's own reader had outcomes after 11.7 s |
+| `together` 85722 | idle | | | | it did not start, since that machine lacked SeaweedFS |
+| `together` 85731 | 8 busy cores | 19 of 21 | 10.4 s | 94% | P7, P19: two dead ToRs took 10.6 and 11.2 s, just after all probers or all analyzers were killed. By the drill's checks, 90% of the undisturbed were healthy, and outcomes took 16.6 s, as in [OUT18](bugs/OUT18.md) |
+| `fabrics` 85726 | 4 cores at a load of 130 to 260 | 7 of 10 | 211 s | 0% | 20 checks. The tester had left two other sets of tests on those cores, and the readers never caught up. The drill's last reading has each of 29,189 probes once |
+| `fabrics` 85727 | 4 busy cores | 10 of 10 | 20.4 s | 81% | P4, P7, P28, by a slow start. P30, as in `families` |
+| `restores` 85729 | 4 busy cores | 9 of 9 | | | P4, by a slow start. P40: a new topology took 39 s. P29: a `prober_loss` notice for a second, after the lab refused three sends. P39, by a wrong check |
+| `rollbacks` 85732 | 4 busy cores | 9 of 9 | | | P4, by a slow start. P37: a lasting fault paged again after 10.9 s |
+
+Through the meant losses of `restores` and `rollbacks`, all 2.1 million recorded outcomes and 52 alert events that a disk had kept stood. The probe budget (P41) held in every second of 2.3 million probes.
+With these runs P12, P13, P32, P33, P36, P38, P42, P44, P45, P49, P50 and P122 held too.
+
+### Earlier testers' scripts
+
+Of the 34 scripts with which earlier testers had shown their bugs, 31 were run, and 30 exit 0. Each ran once, on three busy cores. They cover P117 to P119: one full disk, slow disks, distant nodes, an expired certificate and a crashed Alertmanager.
+`store_fails_as_another_returns_empty` exits 1: it waits for `/alerts`, which has no quorum then ([OUT18](bugs/OUT18.md)).
+`drain_safe_after_resume` could not run, since it does not pass `as_of`, and exited 0 once it did. One import of the clients' rig had moved, and was changed too.
+
+### Checks that changed
+
+Each was read by someone who had not written the change.
+
+| check | why |
+| --- | --- |
+| the drills' `alerts_acknowledged` | it wanted the acknowledgement of an alert that had already ended, and passed only by [GAP2](bugs/GAP2.md) |
+| the median of healthy switches | it now leaves out an outage of over 60 s, in which no switch may read healthy. Only `storeless` has one |
+| a full ledger stops the probes | it counted from an earlier stop of 5 s after a restore, and so took 562,417 probes between the two for its own. Run again on the same record, it holds |
+| Alertmanager holds each open alert | it held with no readings at all, and now fails then |
+
+**Not checked:** P43; P46, but for [the audit at full size](full-size-audit.md); gNMI (P113, P114); an outage of more than two minutes; full or slow disks at 1,200 switches; and from P51 on, all that is not named above.
+
+## The check at `91ab07e6`
+
 The audit **fails** at 12,000 switches and at 1,200: 48 of 54 and 46 of 51 faults were alerted in time, one never was, and a few notices were false or late ([OUT21](bugs/OUT21.md)).
 In the audits no page was false, no node crashed, and nothing that a disk had kept was lost or changed. 20 of 22 acceptance drills pass on new seeds; the other two have one late page each.
 Drills written to break it **paged sound switches**, in two ways. One is mended ([OUT19](bugs/OUT19.md)) and one is not ([OUT24](bugs/OUT24.md)).
-
-A later, independent [record of one hour](hours-record.md) at 1,200 switches has its own table.
-
-## The last check
 
 **The question.** Do the promises hold for outside clients while nodes fail, on the final code, at 12,000 and 1,200 switches, and do the small drills pass on new seeds? That needs 32 cores with nothing else on them.
 

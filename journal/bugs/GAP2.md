@@ -5,7 +5,7 @@
 - **Test:** `tests/notify/test_after_an_outage.py::test_an_acknowledgement_takes_the_place_of_no_unconfirmed_event`
 - **Found by:** the outside check of the promises
 
-**How it showed.** In the audit `storeless --seed 85702`, 13 alerts that had been resolved while the stores were away stayed open afterwards. Each had been acknowledged within a moment of its firing's arrival in the feed.
+**How it showed.** In the audit `storeless --seed 85702`, 12 alerts that had been resolved while the stores were away stayed open afterwards. Each had been acknowledged within a moment of its firing's arrival in the feed.
 A later firing of the same switch, or a growth that had already paged, would have been dropped in the same way.
 
 **Cause.** The api nodes append an outage's events one by one, and pass over an event if the switch has a newer one. The acknowledgement was newer, and had taken the next `seq`.

@@ -9,3 +9,5 @@
 
 **Cause.** Not traced. A node that wakes or is cut off rightly reads blind. The check then wants an answer from the other within 0.6 s, and would have counted a blind one as a second failure.
 So the other's answer may only have been slow, on a full machine. That is a reading of the check; the runs were not repeated.
+
+**Traced once.** In `crowded --seed 85703` one api node was paused 2 s after the other had been started again. That one answered within 20 ms, and rightly read blind for the first second of its life. So two failures overlapped, though the scenario has only one at a time.

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (92)
+## Open, or partly fixed (94)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -26,6 +26,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FLEET3](FLEET3.md) | With no hosts, sound switches read partial for a second or two as a fault begins | other | `lab/drill/test_drills.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
 | [FULL1](FULL1.md) | At full size a few faults are paged late, and a full machine reads partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
+| [GAP7](GAP7.md) | After a long outage of the stores, its outcomes take over 10 s to arrive | late or missed | none yet |
 | [HID4](HID4.md) | An alert for one link leaves out a second fault of its switch (partly fixed) | wrong answer | `lab/sim/test_beneath_an_alert.py` |
 | [HOUR3](HOUR3.md) | Loss of 0.01% does not always get its warning in a minute (partly fixed) | late or missed | `localizer/test_slow_count.py`, `lab/sim/test_slow_count.py` |
 | [HOUR4](HOUR4.md) | An api node's memory was still growing after an hour (partly fixed) | other | `api/repair/test_wirings.py` |
@@ -80,6 +81,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [OUT21](OUT21.md) | While nodes fail in a large fabric, a few notices are still false | wrong answer | none yet |
 | [OUT22](OUT22.md) | At three probes a second for each NIC, 5% loss at a leaf can take over 10 s | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it (partly fixed) | other | `lab/sim/test_cut_seeds.py`, `lab/sim/test_on_some_seeds.py` |
+| [OUT25](OUT25.md) | While the localizers are short of CPU, an alert can miss that its fault has grown | wrong answer | none yet |
 | [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR may not be paged (partly fixed) | late or missed | `api/repair/test_verdicts.py`, `lab/sim/test_side_by_side.py` |
 | [REG2](REG2.md) | Quiet loss of replies that come seconds late can go unpaged (partly fixed) | late or missed | `lab/sim/test_stalled_hosts.py` |
 | [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds (partly fixed) | wrong answer | `lab/sim/test_old_leads.py`, `lab/sim/test_swept_seeds.py` |
