@@ -1,7 +1,7 @@
 # A prober that is short of CPU
 
 A prober compares every loopback's payload, however short of time it is, so `healthy` holds for corruption too. That costs it 27 ns a probe.
-When it cannot send its plan, it keeps the full rate for as many racks as it can, and thins the rest to no less than 60%. At 85% of its plan, 29% of switches then read `partial`, where 76% did.
+When it cannot send its plan, it keeps the full rate for as many racks as it can, and thins the rest to no less than 60%. Simulated at 85% of its plan, 29% of switches then read `partial`, where 76% did. **On real processes that gain did not show,** though pages came sooner.
 The lab is 8% cheaper, and a large fleet sends under half as many loopback top-ups. **Together those about pay for the payloads, and no more: a machine that was a fifth short before still is.**
 
 ## The problem
@@ -26,6 +26,7 @@ With a wire that vouches as a real NIC does, the old prober missed the first 5 o
 | smaller payloads | | bit errors go with a packet's length |
 | loads that do not cross a cache line | in C, 135 to 144 a loopback against 158 to 166; replayed, no change | no gain in the prober |
 | huge pages for the rings | in C, 155 to 165 against 158 to 166 | no gain |
+| fetching the next frames while replies are matched, in lots of 512 or 2,048 | replayed, reading took 91 and 93 a probe against 91 | no gain |
 | fetching further ahead; into the first cache; not at all; four streams; without keeping | in C, 160; 169; 208; 139; 298 | none is clearly better than aligned loads |
 
 In C, 19 lines take 60 to 75 ns from the third cache and 126 at best from memory. The prober takes 113, so this stage is at its floor. No NIC would leave payloads in the core's own cache: a slice brings home 14 MB of them.
@@ -54,10 +55,39 @@ The racks that keep their rate also keep their top-ups, which is why the total i
 Those racks read `partial`, so no promise is broken, but a starved fleet's slowest pages may come later. With a floor of a half, a quarter fewer racks would be thinned, and 1.2% of their faults missed.
 The five faults of each run above were paged within 4.2 s; they are too few to show the tail. The same racks are thinned each time, since taking turns would leave none with a whole window.
 
-Two smaller changes also apply only to a prober that is short of its core. Neither was measured in a drill by itself.
+Two smaller changes also apply only to a prober that is short of its core.
 
-- **A late round of follow-up is larger,** up to twice. A round that came early had been cut down and one that came late not made up, so with rounds at 0.2 and 1.8 of their time the suspects got 60% of what was ordered.
+- **A late round of follow-up has more for the suspects,** up to twice. A round that came early had been cut down and one that came late not made up, so with rounds at 0.2 and 1.8 of their time the suspects got 60% of what was ordered.
 - **The pace comes back sooner.** In a drill whose host withheld most of the machine for a minute, it took 23 s to rise from 20 to 93%. Its steps now grow while it is never late, and a model of it takes under 8 s from 25%.
+
+### On real processes
+
+Drills of 60 s with 34 faults, on seed 85200015. The prober had one core, of which another process took an eighth, and the rest had five. The runs followed each other, and the machine's speed drifted by up to 8%. All fail the judge for `partial`.
+
+| the prober | million probes a second | sound switches not healthy | p50, worst s | late pages |
+| --- | --- | --- | --- | --- |
+| without thinning and the two smaller changes | 4.68 | 30% | 4.4, 13.8 | 1 |
+| with them, and late rounds larger for all follow-up | 4.39 | 46% | 4.2, 13.8 | at least 4 |
+| ... and [thinning before it gives up time](patches/thin-before-losing-time.patch) | 4.08 | over half | 5.3, never | at least 4 |
+| that, with late rounds larger only for the suspects | 3.66 | 57% | 3.2, 7.5 | 0 |
+| **as kept:** the same without that patch | 4.39 | 38% | 2.8, 8.1 | 0 |
+
+In four earlier pairs all the processes shared three or four cores, and the new code was that of the second row.
+
+| seed; how they ran | million probes a second, old and new | not healthy | p50, s | worst, s |
+| --- | --- | --- | --- | --- |
+| 85200011; side by side, at 40% of the plan | 2.01, 1.90 | nearly all | 7.7, 5.5 | never, 10.8 |
+| 85200012; in turn | 4.07, 3.87 | 68%, 57% | 3.2, 3.5 | 5.9, 7.7 |
+| 85200013; side by side, on 17 pods | 2.63, 2.34 | 69%, 72% | 6.3, 4.2 | 6.9, 12.5 |
+| 85200014; the same, with the cores swapped | 2.53, 2.21 | 69%, 71% | 4.2, 3.7 | 7.9, 7.0 |
+
+**So the cliff is still there on real processes, and the new code sent 5 to 13% fewer probes in every pair.** Why is only partly known.
+
+- A real prober that is short keeps losing time, which is taken from all of its racks. The pacer goes below 92% only once that has begun. The patch sheds sooner, and then sent far fewer.
+- Its pace wanders by ten points, so the edge of the thinned racks moves, and a rack that was thinned in the last 9 s is not healthy.
+- Racks that are a little short call for top-ups, and a loopback's costs over twice what a probe of the baseline does. In two short pairs, larger late rounds raised those from 94,000 a second to 189,000, and from 86,000 to 124,000.
+
+The next step would be an edge that moves slowly, with the thinned racks' rate taking up each swing of the pace, and no top-ups for a rack until it has had a whole window at the full rate.
 
 ## Fewer and cheaper probes
 
@@ -74,7 +104,7 @@ Each lost loopback had called for a boost of its route and, before that arrived,
 
 ## At full size
 
-One run of `larkfield-production` with all of this, seed 85002, on 32 EPYC cores from which the host withheld 108 CPU-seconds, **passes the judge.** No older commit took turns with it.
+One run of `larkfield-production` with all of this, but late rounds larger for all follow-up, seed 85002, on 32 EPYC cores from which the host withheld 108 CPU-seconds, **passes the judge.** No older commit took turns with it.
 
 | million probes a second | `partial` | in time | p50, p99, worst s | probers, lab, system in cores |
 | --- | --- | --- | --- | --- |
