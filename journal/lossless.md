@@ -31,6 +31,10 @@ A first look takes a missing reply for lost, and waited at most 0.3 s. It now wa
 That is asked again every 40 ms, since at a storm's onset each later loopback shows that more may come. Beyond 1.3 s the class's probes count as unsent, and coverage already says `partial`.
 In the same storm of 100 ms nobody is paged, and 0.1% loss at a leaf beside it is paged in about 2 s.
 
+That was not enough. In `85400112` a sound ToR was paged for 0.1%, while its hosts were stalled and its uplink held for 20 ms. A stalled host answers at any moment, so at each look some reply
+had been copied at the ToR and was still waiting. The prober now also waits, for up to 0.6 s, between the setting aside of the copies and saying what it heard.
+Without loopbacks it knows of nothing to wait for. Waiting by the NICs' own slow replies instead was tried and left out, since two such storms beside stalled hosts paged nothing false without it.
+
 ## Wrong guesses
 
 The campaign `storms` found the first three in its first five seeds, and an independent test the next two.

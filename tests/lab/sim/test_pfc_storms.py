@@ -9,6 +9,7 @@ from hopsight_lab.sim.simulation import Simulation
 
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
 STORM = {"at": 1, "kind": "pfc_storm", "switch": "tor-0-0", "peer": "host-0-0-3"}
+NO_TUNNELS = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
 LINK = "tor-0-0:host-0-0-3"
 
 
@@ -38,6 +39,12 @@ def test_probes_that_are_held_for_a_second_are_not_lost_and_real_loss_is_still_p
     loss = {"at": 3, "kind": "loss", "switch": "leaf-1-1", "rate": 0.001}
     record, _ = run(13, STORM | {"hold_ms": 100, "hops": 3}, loss)
     assert {alert.switch for alert in record.alerts} == {"leaf-1-1"}
+
+
+@pytest.mark.parametrize("more", [[], [NO_TUNNELS]], ids=["loopbacks", "none"])
+def test_a_stalled_hosts_reply_is_not_lost_while_it_waits_at_a_paused_uplink(more):
+    stall = {"at": 0, "kind": "host_stall", "rack": "tor-0-1", "delay_ms": [500, 6000]}
+    assert not run(12, STORM | {"hold_ms": 30}, stall, *more)[0].alerts
 
 
 def test_stalled_and_slow_hosts_name_no_port():
