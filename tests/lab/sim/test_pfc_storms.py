@@ -10,13 +10,14 @@ from hopsight_lab.sim.simulation import Simulation
 FABRIC = {"pods": 2, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 8}
 STORM = {"at": 1, "kind": "pfc_storm", "switch": "tor-0-0", "peer": "host-0-0-3"}
 NO_TUNNELS = {"at": 0, "kind": "decap_limit", "switch": "*", "per_second": 0}
+STALL = {"at": 0, "kind": "host_stall", "rack": "tor-0-1", "delay_ms": [500, 6000]}
 LINK = "tor-0-0:host-0-0-3"
 
 
 def run(seconds: float, *events: dict, fabric: dict = FABRIC, **fields: object) -> tuple[Record, set[tuple]]:
     """Also gives the kind and place of each warning about delay."""
     fields |= {"seed": 85400003, "duration": seconds, "fabric": fabric, "cluster": {"analyzers": 1}, "events": events}
-    simulation = Simulation(Scenario.model_validate(fields | {"classes": ["default", "storage"], "lossless": True}))
+    simulation = Simulation(Scenario.model_validate({"classes": ["default", "storage"], "lossless": True} | fields))
     warned = set[tuple]()
 
     def watch(*_: object) -> None:
@@ -43,8 +44,11 @@ def test_probes_that_are_held_for_a_second_are_not_lost_and_real_loss_is_still_p
 
 @pytest.mark.parametrize("more", [[], [NO_TUNNELS]], ids=["loopbacks", "none"])
 def test_a_stalled_hosts_reply_is_not_lost_while_it_waits_at_a_paused_uplink(more):
-    stall = {"at": 0, "kind": "host_stall", "rack": "tor-0-1", "delay_ms": [500, 6000]}
-    assert not run(12, STORM | {"hold_ms": 30}, stall, *more)[0].alerts
+    assert not run(12, STORM | {"hold_ms": 30}, STALL, *more)[0].alerts
+
+
+def test_a_held_reply_is_not_lost_in_a_class_that_nobody_declared_lossless():
+    assert not run(8, STORM | {"hold_ms": 30}, STALL, lossless=False)[0].alerts, "a sound ToR was paged"
 
 
 def test_stalled_and_slow_hosts_name_no_port():
