@@ -8,5 +8,6 @@
 **How it showed.** A link between a leaf and a spine lost 5%, and its alert was open. Halfway through a rolling upgrade from `ebbdb235`, an analyzer was stopped.
 An update named the whole leaf, with `grew: scope`, and so paged again. A second later another named the link again.
 
-**Tried.** It did not show in a second upgrade, or in twelve simulations that kill an analyzer under such an alert. Old and new localizers ran side by side, and which wrote the update is not known.
+**Tried.** It did not show in a second upgrade, or in twelve simulations that kill an analyzer under such an alert.
+An upgraded localizer wrote it. Its log has a proof of 0.5% after 0.3 s of losses, and 0.7 s later one of 3%, which the second update followed.
 It may be the gap in the copies that a failed analyzer leaves, as in [SIX2](SIX2.md) and [VAR1](VAR1.md).
