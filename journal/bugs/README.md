@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (95)
+## Open, or partly fixed (97)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -78,6 +78,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [OUT18](OUT18.md) | A store that returns without its disk cannot copy from the only other one that is up | late or missed | `ledger/store/test_early_second_failure.py` |
+| [OFF1](OFF1.md) | A ToR whose hosts were all off was paged while its prober was dead (partly fixed) | wrong answer | `lab/sim/test_rack_off_in_a_failover.py` |
 | [OUT20](OUT20.md) | For 12 s after a leaf is added, loss at its ToRs reads too low (partly fixed) | late or missed | `lab/sim/test_changing_topology.py` |
 | [OUT21](OUT21.md) | While nodes fail in a large fabric, a few notices are still false | wrong answer | none yet |
 | [OUT22](OUT22.md) | At three probes a second for each NIC, 5% loss at a leaf can take over 10 s | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |

@@ -149,7 +149,7 @@ class Evidence:
                 self.short_of_tor.add(short)
                 tors = hops_at(short, short["loss"]["outward_hops"])["node"]
                 self._short_since[tors[self._short_since[tors] < self.mirrors.working_at[tors]]] = now
-                self.starved.add(short, sent_at)
+                self.starved.add(short, sent_at, is_census=look.seconds >= RECENT_S / 2)
         return rows
 
     def hear_mirrors(self, analyzer: str, copies: np.ndarray, now: float) -> None:
