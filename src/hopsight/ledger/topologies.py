@@ -7,6 +7,7 @@ ledger. One leaves the archive after the last outcomes that may have been planne
 One that was applied in a small step is kept as its difference from an earlier one, which is kept *whole* for as long.
 """
 
+import random
 import time
 import zlib
 from collections.abc import Callable, Container, Iterable
@@ -76,8 +77,10 @@ def store(etcd: Etcd, fingerprint: int, encoded: bytes) -> None:
         return
     prefix = b"%b%08x/" % (_parts_of(fingerprint), zlib.crc32(encoded))  # two machines may compress differently
     parts = {keys.numbered(prefix, at): encoded[at : at + PART_BYTES] for at in range(0, len(encoded), PART_BYTES)}
-    for part, value in parts.items():
-        etcd.txn([written(part, 0)], [put(part, value)])
+    # At a first start every prober does this at once. If each sent every part, they could swamp the stores for good.
+    for part in random.sample([*parts], len(parts)):
+        if not etcd.read(get(part, keys_only=True))[0]:
+            etcd.txn([written(part, 0)], [put(part, parts[part])])
     present = [rpc.Compare(key=part, target=rpc.Compare.VERSION, result=rpc.Compare.GREATER) for part in parts]
     etcd.txn([written(key, 0), *present], [put(key, codec.pack(items=list(parts)))])
 
