@@ -18,6 +18,7 @@ from hopsight.base.config import split_address
 from hopsight.base.inputs import BadInput, validate
 from hopsight.topology.load import build_fabric
 from hopsight_lab.fleet.growth import grown_scenario
+from hopsight_lab.fleet.machine import Machine
 from hopsight_lab.fleet.packing import TICK_S, pack, unpack
 from hopsight_lab.fleet.plan import FleetPlan
 from hopsight_lab.network.anycast import PATIENCE_S, HealthCheck
@@ -52,6 +53,13 @@ def test_probers_are_dealt_out_to_the_analyzers_machines() -> None:
     scenario = grown_scenario(2, 1, 20, 30, 2, 15, 1) | {"cluster": {"probers": 3, "analyzers": 2}}
     plan = plan_for(["10.0.0.1", "10.0.0.2"], scenario=scenario)
     assert plan.nodes_on("10.0.0.1") == ["prober-0", "prober-2", "analyzer-0"]
+
+
+def test_a_machines_analyzer_starts_before_its_prober_whose_priority_depends_on_it(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr("hopsight_lab.fleet.machine.Supervisor", Mock(return_value=(nodes := Mock())))
+    machine = Machine(plan_for(["10.0.0.1", "10.0.0.2"]), "10.0.0.1", tmp_path, tmp_path)
+    min(machine._timetable(), key=lambda step: step[0])[1]()
+    nodes.start.assert_called_once_with("analyzer-0", "prober-0")
 
 
 def test_copies_leave_their_machine_only_while_its_analyzer_is_silent(tmp_path: Path) -> None:

@@ -95,7 +95,8 @@ class Machine:
         topology_cache.load(self._config)
 
     def _timetable(self) -> list[Step]:
-        plan, start = self._plan, partial(self._nodes.start, *self._own)
+        # Analyzers first: a prober that starts before any is given the lowest priority, as if this were not root.
+        plan, start = self._plan, partial(self._nodes.start, *sorted(self._own))
         joins_at = plan.last_edge_joins_at if plan.joins_late(self._part.address) else None
         steps: list[Step] = [(min(self._clock.second(), 0) if joins_at is None else joins_at, start), (0, self._begin)]
         if self._lab:  # before the hundreds of events that end then
