@@ -86,6 +86,7 @@ def with_interval_up_to(high: float, said: Part) -> Part:
 
 
 CAUSES = [{"kind": "link", "switches": ["tor", "leaf"], "text": ""}, {"kind": "fault", "switches": ["tor"], "text": ""}]
+FAULT_OR_QUEUE = [{"kind": kind, "switches": ["tor"], "text": ""} for kind in ("fault", "full_queue")]
 LINK_OR_SWITCH = part(0.002, "leaf", either={"causes": CAUSES})
 
 
@@ -104,6 +105,7 @@ LINK_OR_SWITCH = part(0.002, "leaf", either={"causes": CAUSES})
         (LINK_OR_SWITCH, part(0.05), 15, "loss"),
         (LINK_OR_SWITCH, DOWN, 15, "kind"),
         (part(0.002, "leaf"), WHOLE, 15, "scope"),
+        (part(0.002, "host", either={"causes": FAULT_OR_QUEUE}), WHOLE, 15, "scope"),
     ],
 )
 def test_what_only_puts_an_alert_right_does_not_page(first: Part, then: Part, seconds: float, grew: str | None):

@@ -114,9 +114,11 @@ class Pages:
 
 
 def _lists_its_switch(part: Part) -> bool:
-    """Whether the part names a link, and gives a fault of the switch alone as one of its causes."""
+    """Whether the part names a link, and sets a fault of the switch alone against it as another cause. Beside only a
+    queue, that fault is the one at the named port."""
     causes = part.either.causes if part.peer and part.either else []
-    return any(cause.kind == "fault" and len(cause.switches) == 1 for cause in causes)
+    has_link = any(cause.kind == "link" for cause in causes)
+    return has_link and any(cause.kind == "fault" and len(cause.switches) == 1 for cause in causes)
 
 
 def _read_again(part: Part, paged_for: float) -> Part:
