@@ -34,3 +34,11 @@ the rarest orders of failures and file changes, which the bugs' files keep; and 
 - **The deployment guide failed as written.** It was run as root in private mount and network namespaces, with a namespace for each of its ten machines. `make runtime` took a Python from root's home, which the service user could not run.
   With that mended, the cluster started with TLS and tokens, and said that it was blind, as it should with no switches. It had a folder for its archive and no Alertmanager, and its units were enabled but not started by systemd.
 - **The newcomer, a model, read the new architecture** and could follow the probe to its page. It stopped at five places, which were rewritten.
+
+## Docstrings and test names
+
+The review counted 938 docstrings and 258 test names that continued a sentence which the reader had not seen. A search by their first words found those and more. It missed the docstrings that give only a reason, such as
+"A switch that loses its power closes no connection", so the first sentences of about 2,000 others were read, and some 500 of them got a sentence that says what the function does.
+
+In all about 2,250 docstrings and [339 tests' names](renamed-tests.md) changed, by a script that checked that each file's syntax tree was otherwise the same. That added about 120 lines to the localizer.
+Of 50 docstrings drawn at random afterwards, the model that had written many of them judged that six still do not stand by themselves. Tests' docstrings that give only a reason were left, since the test's name says the rest.
