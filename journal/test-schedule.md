@@ -74,6 +74,32 @@ On 4 cores `148eb055` passed in 80 minutes.
 
 A run before those had 25 failures. Nearly all were simulations that pin a seed, after `3f222386` had moved every fabric's draws by mistake. So those tests pass partly by their seeds.
 
+## Why it does not take ten minutes
+
+A whole run of `a1a64c83` took 28 minutes for 5,666 tests, with most kernels already compiled. The machine had 32 virtual cores on 16 real ones, and other work took an eighth of it.
+It was sampled every 3 s from its fifth minute on. It was 88 to 100% busy in every minute but the last, so no other order of the tests would help.
+
+| what ran, in those 24 minutes | seconds of CPU |
+| --- | --- |
+| simulations | 26,000 |
+| probers, analyzers and localizers | 3,600 |
+| the timed tests' own workers and scripts | 2,800 |
+| stores: guards and etcd | 2,000 |
+| api nodes | 1,300 |
+
+Ten minutes on that machine are 19,200 s. The simulations alone need more, and the same tests took 1.64 times the CPU that was recorded for them before. Shared cores explain some of that; how much was not measured.
+
+| option | result |
+| --- | --- |
+| [cheaper compiling](first-run.md) | kept: 31% less, on the stretch in which no simulation can start |
+| the durations recorded again | kept. Several tests of 90 s or more had none, and started last |
+| a hot spot in the simulator | none. In eight tests drawn at random the lab's forwarding is 8%, weighing 9%, reading copies 5%, writing copies 5% and writing probes 4%. No other line has over 3% |
+| Python's collector in simulations | a wrong guess: 0.1 s of a test's 25 |
+| splitting the longest test, 647 s | no gain: it starts first, and the run had no tail |
+| cutting the 18 simulations of 100 s or more | they are 3,400 s of 27,300. The rest is about 1,060 tests of 22 s on average, and a shorter run of those would check less |
+
+So ten minutes needs a machine with twice the cores, or fewer simulations.
+
 ## A run that never ended
 
 One CI run of `a1d2b46b` finished all but three of 4,349 tests and then waited until it was stopped. No test had a time limit, so its name is not known.
