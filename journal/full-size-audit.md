@@ -11,31 +11,31 @@ The upgrade from `ebbdb235` works with alerts open.
 `python -m hopsight_lab.audit larkfield --seed N` ran on one virtual machine with 32 EPYC cores and 64 GB, clients included. In 150 s, nodes fail 46 times. Each run is listed, and none was repeated.
 The checker had written none of the system before the first run. Afterwards it changed which readers of the feed count as keeping up.
 
-| promises | `23bebafe`, seed 85810 |
-| --- | --- |
-| probes a second; those that waited for the lab | 36.1 million; 5.2% |
-| P14, P17, P20 no false page | held: 0 of 57 |
-| P1, P15, P16 true evidence | **broken:** 1 of 269 listed probes |
-| P5, P19 alerted in 10 s | **broken:** 53 of 55; p50 3.6 s, worst 21.2 s |
-| P5 one failed node blinds nothing | **broken:** 3 of 189 readings |
-| P1, P18 true details | held: 57 |
-| P48 intervals, on firing and once settled | held: 44 of 45, both times |
-| P1, P21 resolved in 60 s | held: 47 |
-| P28 median healthy; half of them after a gap | **broken:** 58%; 9.6 s |
-| P29 notices | **broken:** 1 false of 1,929 |
-| P2, P3, P8 read again after everything was killed | held: 2.7 million outcomes, 186 events, 62 acknowledgements |
-| P6 one outcome, sampled | held: 2.6 million, at 5 readers |
-| P6, P10 one outcome, unsampled | **broken** by the check: the reader had read 3,699 of 5,531 million when the run ended. None overlapped |
-| P5, P7 outcomes in time | **broken:** 13% late; p50 2.9 s, worst 23.8 s |
-| P9 dropped probes called answered | held: 0 of the 30.6 million that were read |
-| P11 lookups | held: 260 |
-| P22 to P24 order, racing acknowledgements, lists | held: 186 events, 154 requests, 91 lists |
-| P25 to P27, P30, P47 coverage and status | held: 250 readings |
-| P31, P34 webhooks | held: 362 events |
-| P35 Alertmanager; P42 the API's answers | not checked: Alertmanager lacked its templates and did not start, which the audit counts against both |
-| P4 no crash; ready again | held: 7.0 s |
-| P32, P45, P49 | held |
-| P12, P13, P33, P36 to P41, P43, P44, P46, P50 | not checked: they belong to the audit's other runs |
+| promises | `23bebafe`, seed 85810 | `20a21220`, seed 85811 |
+| --- | --- | --- |
+| probes a second; those that waited for the lab | 36.1 million; 5.2% | 35.8 million; 7.3%; up to 17% of the CPU stolen |
+| P14, P17, P20 no false page | held: 0 of 57 | **broken:** 1 of 55 ([OFF1](bugs/OFF1.md)) |
+| P1, P15, P16 true evidence | **broken:** 1 of 269 listed probes | **broken:** that page's 3, of 321 |
+| P5, P19 alerted in 10 s | **broken:** 53 of 55; p50 3.6 s, worst 21.2 s | **broken:** 50 of 53; p50 4.2 s; a host's port never |
+| P5 one failed node blinds nothing | **broken:** 3 of 189 readings | **broken:** 19 of 119 |
+| P1, P18 true details | held: 57 | held: 54 |
+| P48 intervals, on firing and once settled | held: 44 of 45, both times | held: 39 of 42, 39 of 41 |
+| P1, P21 resolved in 60 s | held: 47 | held: 48 |
+| P28 median healthy; half of them after a gap | **broken:** 58%; 9.6 s | **broken:** 46%; 11.6 s |
+| P29 notices | **broken:** 1 false of 1,929 | **broken:** none false of 1,970; 1 missing, 2 late |
+| P2, P3, P8 read again after everything was killed | held: 2.7 million outcomes, 186 events, 62 acknowledgements | events held: 193, and 59 acknowledgements. Outcomes **broken** by the check: the second reading did not reach the end |
+| P6 one outcome, sampled | held: 2.6 million, at 5 readers | **broken:** 1.3 of 2.5 million unread at the end |
+| P6, P10 one outcome, unsampled | **broken** by the check: the reader had read 3,699 of 5,531 million when the run ended. None overlapped | **broken:** 1,719 million read. None overlapped |
+| P5, P7 outcomes in time | **broken:** 13% late; p50 2.9 s, worst 23.8 s | **broken:** p50 75 s, worst 98 s ([FEED1](bugs/FEED1.md)) |
+| P9 dropped probes called answered | held: 0 of the 30.6 million that were read | held: 0 of 15.0 million |
+| P11 lookups | held: 260 | held: 63 |
+| P22 to P24 order, racing acknowledgements, lists | held: 186 events, 154 requests, 91 lists | held: 193, 172, 65 |
+| P25 to P27, P30, P47 coverage and status | held: 250 readings | held: 158 |
+| P31, P34 webhooks | held: 362 events | **broken:** two webhooks were 17 and 42 events behind at the end, and 79 events were late at a third; 1 needless `HopsightBlind` |
+| P35 Alertmanager; P42 the API's answers | not checked: Alertmanager lacked its templates and did not start, which the audit counts against both | P35 **broken:** 16 of 55 alerts came late; all 49 pages within 5.9 s. P42 held: 180 |
+| P4 no crash; ready again | held: 7.0 s | held: 6.9 s |
+| P32, P45, P49 | held | P45 **broken** by that page; the others held |
+| P12, P13, P33, P36 to P41, P43, P44, P46, P50 | not checked: they belong to the audit's other runs | not checked |
 
 The drill's own verdict also has a maintenance that began 4.1 s late, while five nodes were away.
 

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (97)
+## Open, or partly fixed (98)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -21,6 +21,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none (partly fixed) | late or missed | `lab/sim/test_open_details.py` |
 | [FAB4](FAB4.md) | Below a switch that corrupts everything, a second corrupting switch is not paged (partly fixed) | late or missed | `lab/sim/test_retests.py` |
 | [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
+| [FEED1](FEED1.md) | Api nodes that fall behind many readers of a large fleet do not catch up | late or missed | none yet |
 | [FLEET1](FLEET1.md) | Quiet loss towards a rack of one or two NICs is paged late (partly fixed) | late or missed | `lab/sim/test_fabrics.py`, `prober/test_whole_probers.py` |
 | [FLEET2](FLEET2.md) | A bare rail that drops before it copies is not always told from its prober (partly fixed) | late or missed | `lab/sim/test_fabrics.py` |
 | [FLEET3](FLEET3.md) | With no hosts, sound switches read partial for a second or two as a fault begins | other | `lab/drill/test_drills.py` |
