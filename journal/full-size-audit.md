@@ -1,7 +1,7 @@
 # The promises at 12,000 switches, checked from outside
 
-The audit `larkfield` **fails** on time and on how much reads `healthy`. No page was false, no node crashed, and nothing that was confirmed was lost or changed.
-Its late outcomes came from pages of the feed that took longer to make than a client waits. That is mended.
+The audit `larkfield` **fails**: on time, on how much reads `healthy`, and in one run with a **false page** ([OFF1](bugs/OFF1.md)), whose likely cause is mended.
+Api nodes that fall behind their readers can stay behind ([FEED1](bugs/FEED1.md)). No node crashed, and nothing that was read again had changed.
 The upgrade from `ebbdb235` works with alerts open.
 
 ## The runs
@@ -9,7 +9,7 @@ The upgrade from `ebbdb235` works with alerts open.
 **The question.** Do [the promises](../docs/promises.md) hold for outside clients at full size while nodes fail? That takes 32 idle cores. [promise-check.md](promise-check.md) has the smaller runs.
 
 `python -m hopsight_lab.audit larkfield --seed N` ran on one virtual machine with 32 EPYC cores and 64 GB, clients included. In 150 s, nodes fail 46 times. Each run is listed, and none was repeated.
-The checker had written none of the system before the first run. Afterwards it changed which readers of the feed count as keeping up.
+The checker had written none of the system before the first run. Afterwards it changed which readers of the feed count as keeping up, and wrote the fix for OFF1.
 
 | promises | `23bebafe`, seed 85810 | `20a21220`, seed 85811 |
 | --- | --- | --- |
@@ -37,9 +37,11 @@ The checker had written none of the system before the first run. Afterwards it c
 | P32, P45, P49 | held | P45 **broken** by that page; the others held |
 | P12, P13, P33, P36 to P41, P43, P44, P46, P50 | not checked: they belong to the audit's other runs | not checked |
 
-The drill's own verdict also has a maintenance that began 4.1 s late, while five nodes were away.
+The drills' own verdicts also have a maintenance that began late while nodes were away: by 4.1 s, and by 12.2 s. In the second run 14,421 outcomes count as lost in the restart. The second reading had not reached the end, so that run shows neither that they were lost nor that they were kept.
 
 ## What was traced
+
+These are of the first run. Of the second, only OFF1 and FEED1 were traced.
 
 - **Late outcomes.** Seals were written on time throughout. The readers fell behind once, from second 80 to 112, when one api node woke from a pause and the other was killed twice.
   The likely cause is that of [MIL2](bugs/MIL2.md): a page of the backlog took longer than its client waited, so it was made in vain again and again. One api node with the same clients and made-up seals caught up in 3 s, so this was not reproduced.
