@@ -18,4 +18,6 @@ The test now makes the spine name the link. In 60 pods with cells, 4 of 4 simula
 **At a ToR** the whole switch still came first, so the event's own fields lost the leaf, which the checks count as a false all-clear. The louder link now stays first there too, if the copies leave its far end in doubt
 (`tests/lab/sim/test_open_faults.py::test_so_does_a_loud_uplink_that_its_tor_names`). Putting every louder link first failed three tests, in which the ToR had copied the probes before it lost them. The leaf is then sound, and no traffic can go round the ToR.
 
+A link that comes after the whole ToR's fault is still listed second, so only `parts` and the summary name it.
+
 The summary did not name the link either, if the ToR's own part listed two causes. It now has every part (`tests/status/test_wording.py`).

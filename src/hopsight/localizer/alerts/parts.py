@@ -110,17 +110,18 @@ class Parts:
             return self._events.of_whole_switch(event, trial.node).model_copy(update={"parts": []})
         if len(parts) == 1:
             return event.model_copy(update={"parts": []})
-        parts = sorted(parts, key=lambda part: self._gravity(trial, part, parts, now), reverse=True)
+        parts = sorted(parts, key=lambda part: self._gravity(trial, part, parts, said, now), reverse=True)
         whole = {"parts": parts, "servers_affected": self._events.servers_of(trial.node, parts)}
         return event.model_copy(update=parts[0].part_fields() | whole)
 
-    def _gravity(self, trial: Trial, part: Part, parts: list[Part], now: float) -> tuple:
+    def _gravity(self, trial: Trial, part: Part, parts: list[Part], said: AlertEvent | None, now: float) -> tuple:
         """Wider parts are graver. But a link that loses more than the rest comes first, since its far end may be at
-        fault, and the event's own `peer` is all that names that. No traffic can go round a ToR, so there it does so
-        only if the copies leave the far end in doubt."""
+        fault, and the event's own `peer` is all that names that. No traffic can go round a ToR, so there a link only
+        stays first, and only if the copies leave the far end in doubt."""
         site, port = self._evidence.site, self._events.port_of(trial.node, part)
         is_loudest = all(part.share_lost >= other.share_lost for other in parts if not other.peer)
         is_open = any(it.port == port and is_on_link.py_func(site.graph, it.fault) for it in trial.faults)
+        is_open &= bool(said and said.peer == part.peer)
         is_ahead = port != NONE and site.graph.peer[port] < len(site.fabric)
         is_ahead = is_ahead and (trial.node < site.fabric.first_tor or is_open)
         is_ahead = is_ahead and is_loudest and not self._evidence.is_drained(trial.node, port, now)
