@@ -52,3 +52,17 @@ The campaign `storms` found the first three in its first five seeds, and an inde
 
 A server that is sent pauses holds its replies, and one that sends them has its probes held. The round trips are the same, so such ports list each other.
 The lab's NICs have no queue, and it holds a paused server's probes on their way in instead. The campaign pauses no servers, and puts no storm on one that is off or stalled.
+
+## The campaign
+
+Nine seeds of `storms` ran, each for 4 to 9 minutes of CPU: `85400100` to `85400104` on the first version, and `85400102` and `85400110` to `85400113` before the last mend. All 18 storms were named, in 3.9 to 6.7 s.
+The second lot had no false pause. Two of the nine passed every check.
+
+| seed | what failed besides the above | with no storm |
+| --- | --- | --- |
+| `85400100` | no notice for a ToR that was off beside a dead leaf | the same |
+| `85400101` | a dead ToR waited for its mirror, and was never paged | the same; with the class undeclared too, and so other draws, it was paged |
+| `85400102` | a black hole was paged after 18 s; 139 outcomes were undecided where 123 may be | not paged in 11 s; the outcomes were not compared |
+| `85400103` | two ToRs' faults were late or missed | the same |
+| `85400104` | two ports' faults took 15 and 16 s | not compared |
+| `85400113` | a flapping fault's alert was still open after 60 s | it ended after 45 s. A storm that holds every rack puts off an all-clear |
