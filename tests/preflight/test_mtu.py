@@ -9,11 +9,11 @@ import pytest
 
 from hopsight.topology.schema import TopologyFile
 from hopsight_lab.cluster.local import CONFIG
-from hopsight_lab.linux import bgp
+from hopsight_lab.linux import bgp, clos
 from hopsight_lab.linux.site import PROBER, LinuxSite, linux_topology
 from hopsight_lab.network import namespaces
 from hopsight_lab.network.namespaces import shell
-from tests.preflight.test_on_linux import SITE, on_the_site, pytestmark
+from tests.preflight.test_on_linux import SITE, SPINES, on_the_site, pytestmark
 
 __all__ = ["pytestmark"]
 
@@ -65,6 +65,22 @@ def test_a_small_uplink_is_refused_a_sound_fabric_passes_and_a_port_ten_bytes_sh
         assert {name: kind for name, (kind, _) in findings(tmp_path).items()} == {"left to web": "mtu_just_short"}
 
     on_the_site(tmp_path, test)
+
+
+def test_one_port_of_a_bond_is_named_and_what_cannot_be_tried_is_called_untested(tmp_path: Path) -> None:
+    bonded = SITE.model_copy(deep=True)
+    for tor in (switch for switch in bonded.switches if switch.name in ("left", "right")):
+        tor.ports = [*SPINES, "web", "db", "both"]
+
+    def test(site: LinuxSite) -> None:
+        make_jumbo(bonded)
+        set_mtu("right", "web", 1500)
+        with site.without("far", clos.DECAP), site.dropping("near", "input", "", 1):
+            kinds = {name: kind for name, (kind, _) in findings(tmp_path).items()}
+        untested = ["far", "spine-a to far", "spine-b to far", "home to near"]
+        assert kinds == {"right to web": "mtu_too_small"} | dict.fromkeys(untested, "mtu_untested")
+
+    on_the_site(tmp_path, test, bonded)
 
 
 @pytest.mark.skipif(bool(namespaces.missing(bgp.PROGRAMS)), reason="FRR is not installed")

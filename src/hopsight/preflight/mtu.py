@@ -51,8 +51,11 @@ def measure_mtu(survey: Survey, mtu: int, report: Report) -> None:
         if tor in tested and tor in way_to and survey.can_probe(nic)
     ]
     passes |= _try(survey, dict.fromkeys(ports, mtu))
-    # Only a probe without layers gets to a server whole. It may go by any way, so they must all be sound.
-    routed = _try(survey, {port._replace(route=()): mtu for port in ports if passes[port] and are_ways_sound})
+    # Only a probe without layers gets to a server whole. It may go by any way, so they must all be sound,
+    # and so must the other port of a bond.
+    host_of = {port: fabric.target_host[port.nic or 0] for port in ports}
+    unsound = {host for port, host in host_of.items() if not (passes[port] and are_ways_sound)}
+    routed = _try(survey, {port._replace(route=()): mtu for port in ports if host_of[port] not in unsound})
 
     failed = _try(survey, {part: MTU for part, has_passed in passes.items() if not has_passed})
     change = f"Give both of its ends, and each member of a bundle, an MTU of {mtu:,} or more"
@@ -67,7 +70,9 @@ def measure_mtu(survey: Survey, mtu: int, report: Report) -> None:
     report.add("mtu_untested", [fabric.names[switch] for switch in survey.switches if switch not in way_to], text)
     text = f"not even {MTU:,} bytes came back, so its MTU was not tested"
     report.add("mtu_untested", [part.name for part, takes_less in failed.items() if not takes_less], text)
-    report.tally("links pass jumbo frames", (it for part, it in passes.items() if failed.get(part, True)))
+    report.tally(
+        "links that could be tried pass jumbo frames", (it for part, it in passes.items() if failed.get(part, True))
+    )
 
 
 def _try(survey: Survey, sizes: dict[Part, int], turns: tuple[int, ...] = (1, TRIES - 1)) -> dict[Part, bool]:
