@@ -109,4 +109,4 @@ With six failures of analyzers added, on a host that withheld a core, the pace f
 - **A run of loopbacks that shares its layers.** The profile puts the gain at about 8 ns a probe in the prober. It takes a third descriptor for each frame, which would cost a real NIC's driver part of that, and the rings nothing.
 - **Moving racks from a slow prober to others** ([MIL1](bugs/MIL1.md)). With the default `max_gbit`, Larkfield's probers can each take only 4% more. Zigzags would have to move with the racks, a rack that changes hands is paged later,
   and probers that disagree on the shares leave racks unprobed. The simulator cannot try it, since computing takes no time there.
-- **`tenth` on veths** ([LAB1](bugs/LAB1.md)). [The patch](patches/workers-for-veths.patch) gives the lab several workers for each veth, and a prober more threads. It has not been run on this code.
+- **`tenth` on veths** ([LAB1](bugs/LAB1.md)). Several lab workers for each veth were added later.

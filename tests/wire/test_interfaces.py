@@ -1,5 +1,6 @@
 """The tap and the uplinks, over veth pairs in a network namespace of the test's own."""
 
+import copy
 import functools
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,7 @@ from scapy.layers.inet import IP, TCP
 from hopsight.wire.tap import BLOCK_BYTES, ONLY_GRE, Tap, only_tcp_port
 from hopsight.wire.trains import Refused, pack, unpack
 from hopsight.wire.uplinks import LINK_CHECK_S, Uplink, UplinkSender
-from hopsight_lab.network import namespaces
+from hopsight_lab.network import namespaces, veths
 
 OBSTACLE = namespaces.missing([])
 pytestmark = pytest.mark.skipif(bool(OBSTACLE), reason=str(OBSTACLE))
@@ -111,3 +112,24 @@ def test_a_sender_says_which_packets_the_kernel_refused() -> None:
     sent = pack(packets)
     assert UplinkSender([WEST]).send(sent) == Refused(sent.trains["offset"][1:3].tolist())
     assert heard(tap) == packets[::3]
+
+
+@isolated
+def test_the_labs_workers_never_read_a_block_that_another_still_holds() -> None:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(veths, "GATEWAY_BYTES", 4 * BLOCK_BYTES)
+        slow = veths.TapGateway("west")
+    quick, sender = copy.copy(slow), UplinkSender([WEST])  # as after a fork
+
+    def exchange(worker: veths.TapGateway, port: int) -> list[bytes]:
+        sender.send(pack([syn(port)]))
+        give_up_at = time.monotonic() + 2
+        while not (packets := worker.receive()) and time.monotonic() < give_up_at:
+            pass
+        return unpack(packets) if packets else []
+
+    for worker, port in ((slow, 20000), (quick, 20001), (quick, 20002), (quick, 20003)):
+        assert exchange(worker, port) == [syn(port)]
+    assert quick.receive() is None, "it has come round the ring to the block that the slow one holds"
+    slow.give_back()
+    assert exchange(quick, 20004) == [syn(20004)]

@@ -23,7 +23,7 @@ from hopsight_lab.cluster.ports import Ports
 from hopsight_lab.cluster.relay import Relay
 from hopsight_lab.network.clos import topology_as_told
 from hopsight_lab.network.control import Lab
-from hopsight_lab.network.veths import lay_cables
+from hopsight_lab.network.veths import lay_cables, workers_for
 from hopsight_lab.scenario.schema import Scenario
 
 CONFIG, TOPOLOGY, SECRET = "hopsight.yaml", "topology.json", "secret"
@@ -95,7 +95,8 @@ class Cluster:
         """With `controls` the console can reach the lab. In a drill nothing of the system may.
         On veths, this thread is moved to a network of its own for good."""
         if wire == "veth":
-            lay_cables(node for node in scenario.cluster.names() if node.startswith(("prober", "analyzer")))
+            cabled = (node for node in scenario.cluster.names() if node.startswith(("prober", "analyzer")))
+            lay_cables(cabled, workers_for(scenario))
         self.scenario, self.folder = scenario, folder.resolve()
         self.config_path = self.folder / CONFIG
         self._ports, self._running = Ports(), ExitStack()

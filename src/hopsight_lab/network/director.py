@@ -24,7 +24,7 @@ from hopsight_lab.network.control import EventReport, Recording
 from hopsight_lab.network.dataplane.tables import TRUTH
 from hopsight_lab.network.model import Network
 from hopsight_lab.network.ports import Ports, RingPorts, UdpPorts
-from hopsight_lab.network.veths import VethPorts
+from hopsight_lab.network.veths import VethPorts, workers_for
 from hopsight_lab.network.worker import Turns, fork_worker
 from hopsight_lab.scenario.conditions import ProbingRule
 from hopsight_lab.scenario.schema import Event, ProcessFailure, Scenario, SwitchFault, parse_event
@@ -51,7 +51,7 @@ class Director:
             spare = min(BUSY_WORKERS, 2 * len(os.sched_getaffinity(0)) // (3 * len(probers)))
         each = workers_per_prober or max(spare, math.ceil(nics_each / NICS_PER_WORKER))
         on_veths = any(prober.uplinks for prober in config.probers.values())
-        each = 1 if on_veths else each
+        each = (workers_per_prober or workers_for(scenario)) if on_veths else each
         self._scenario, self._nics = scenario, len(fabric.nic_host)
         self._network = Network(scenario, fabric, config.probing.marks, time.monotonic(), each * len(probers))
         for elsewhere in set(scenario.cluster.names()) - {*config.probers, *config.analyzers}:
@@ -70,7 +70,7 @@ class Director:
             self._ports = RingPorts(config, config.rings, each, is_busy)
         else:
             self._ports = UdpPorts(config, each, is_busy)
-        turns = [Turns(each, is_busy and isinstance(self._ports, RingPorts)) for _ in probers]
+        turns = [Turns(each, is_busy and isinstance(self._ports, RingPorts), not on_veths) for _ in probers]
         self.workers = [
             fork_worker(self._network, self._ports, at * each + place, prober, turns[at])
             for at, prober in enumerate(probers)

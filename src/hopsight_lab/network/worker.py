@@ -26,7 +26,10 @@ class Turns:
     """Whichever of a gateway's workers is free reads it, and they send their replies in the order of their reads.
     Otherwise one's would overtake another's, which a prober takes for a sign of full queues. Made before the fork."""
 
-    def __init__(self, workers: int, is_busy: bool = False) -> None:
+    def __init__(self, workers: int, is_busy: bool = False, in_order: bool = True) -> None:
+        """On veths, sending is nearly all of the work, so it cannot be done `in_order`. A read is then so short that
+        replies overtake each other by under a millisecond, unless a worker has to wait for a core."""
+        self.in_order = in_order
         self.poll_s = BUSY_POLL_S if is_busy else POLL_S
         self.reading = os.eventfd(1, os.EFD_NONBLOCK)  # a lock
         # Each worker's reads use its two signals in turn, so that no two workers ever wait for the same one.
@@ -75,11 +78,13 @@ def _forward(
         now = time.monotonic()
         if packets is not None:
             network.carry(prober, packets, now, gateway.tails)
-            os.eventfd_read(turns.replied[before])
+            if turns.in_order:
+                os.eventfd_read(turns.replied[before])
             gateway.give_back()
             for receiver, arrivals in network.due(now, with_copies=False):
                 senders[receiver](arrivals)
-            os.eventfd_write(turns.replied[own], 1)
+            if turns.in_order:
+                os.eventfd_write(turns.replied[own], 1)
         if packets is None or network.next_due_at <= now:
             for receiver, arrivals in network.due(now):
                 senders[receiver](arrivals)
