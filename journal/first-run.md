@@ -1,7 +1,7 @@
 # The first run: cheaper compiling, and a wheel that comes compiled
 
 Compiling the hot loops now takes 31% less CPU time, with the same results and speed. That is not enough for a first alert within 90 s on two cores.
-So `make wheel` packs the demo's kernels into the wheel, from which the alert came after 49 s. From a checkout or a git URL the aim is **missed**: 322 s.
+So `make wheel` packs the demo's kernels into the wheel, from which the alert came after 39 and 49 s. From a git URL the aim is **missed**: 208 s.
 
 All figures are from two cores of a virtual machine whose other cores were overloaded. The same work varied by a third from run to run, so only runs side by side are compared.
 
@@ -30,7 +30,7 @@ The parts of the second row were not timed one by one. By the profile the collec
 
 A wrong guess: that LLVM's optimizer was the cost. With it switched off, half of the time remains.
 Another: that on two cores the prober's kernels should follow the localizer's. The localizer's alone take as long as all the others (173 s against 201), so they get a process to themselves.
-The 322 s above were with that worse split. With the better one, compiling alone took 200 s.
+With that worse split, on a busier machine, the first alert from a git URL took 322 s.
 
 ## What was checked
 
