@@ -40,5 +40,5 @@ the rarest orders of failures and file changes, which the bugs' files keep; and 
 The review counted 938 docstrings and 258 test names that continued a sentence which the reader had not seen. A search by their first words found those and more. It missed the docstrings that give only a reason, such as
 "A switch that loses its power closes no connection", so the first sentences of about 2,000 others were read, and some 500 of them got a sentence that says what the function does.
 
-In all about 2,250 docstrings and [339 tests' names](renamed-tests.md) changed, by a script that checked that each file's syntax tree was otherwise the same. That added about 120 lines to the localizer.
+In all about 2,250 docstrings and [341 tests' names](renamed-tests.md) changed, by a script that checked that each file's syntax tree was otherwise the same. That added about 120 lines to the localizer.
 Of 50 docstrings drawn at random afterwards, the model that had written many of them judged that six still do not stand by themselves. Tests' docstrings that give only a reason were left, since the test's name says the rest.

@@ -344,3 +344,5 @@ Only the names changed: a script checked that each file's syntax tree was otherw
 | localizer/test_notices.py | `test_nor_is_the_last_link_to_be_tried_of_a_switch_that_nothing_could_reach` | `test_the_last_link_to_be_tried_of_a_switch_that_nothing_could_reach_is_not_called_shut` |
 | localizer/test_notices.py | `test_nor_while_so_few_copies_come_that_any_port_may_have_had_none` | `test_a_silent_host_is_not_called_off_while_so_few_copies_come_that_any_port_may_have_had_none` |
 | localizer/test_notices.py | `test_nor_if_it_is_no_more_than_a_dead_switchs_losses_that_lack_a_copy` | `test_loss_is_not_called_ambiguous_if_it_is_no_more_than_a_dead_switchs_losses_that_lack_a_copy` |
+| prober/test_pacing.py | `test_it_waits_for_a_slow_wire_but_not_for_one_that_is_cut` | `test_the_sender_waits_for_a_slow_wire_but_not_for_one_that_is_cut` |
+| prober/test_pacing.py | `test_after_a_long_pause_it_does_not_make_up_all_of_the_time` | `test_after_a_long_pause_the_sender_does_not_make_up_all_of_the_time` |

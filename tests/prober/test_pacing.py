@@ -71,7 +71,7 @@ def test_a_round_knows_which_of_its_steps_left_together_after_a_pause(site):
     assert np.ptp(left_in) <= 1 and not late[:before].any() and not late[before + 3 :].any()
 
 
-def test_it_waits_for_a_slow_wire_but_not_for_one_that_is_cut(site):
+def test_the_sender_waits_for_a_slow_wire_but_not_for_one_that_is_cut(site):
     wire = EchoWire(site)
     before, wire.is_cut = wire.run_for(0.1), True
     assert wire.run_for(0.9 * DEAF_S) == before + WINDOW_SLICES and not wire.sender.is_deaf()
@@ -81,7 +81,7 @@ def test_it_waits_for_a_slow_wire_but_not_for_one_that_is_cut(site):
     assert not wire.sender.is_deaf() and not wire.sender.was_sound(wire.round)
 
 
-def test_after_a_long_pause_it_does_not_make_up_all_of_the_time(site):
+def test_after_a_long_pause_the_sender_does_not_make_up_all_of_the_time(site):
     wire = EchoWire(site)
     before = wire.run_for(0.1)
     wire.clock += 5
@@ -128,7 +128,7 @@ def test_a_prober_that_takes_over_racks_keeps_its_rate_at_first():
 
 
 def paces_with_room_for(pacer: Pacer, most: float, reviews: int) -> list[float]:
-    """It falls behind at any pace over `most`, and catches up at any other."""
+    """The paces of a prober that falls behind at any pace over `most`, and catches up at any other."""
     paces, late_s = [], 0.0
     for _ in range(reviews):
         late_s = min(max(late_s + 0.5 * (1 - most / pacer.pace), 0), 0.25)

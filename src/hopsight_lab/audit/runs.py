@@ -89,7 +89,7 @@ def _chore(at: float, do: str, for_s: float = 0, **fields: object) -> dict:
 
 
 def _maintenance(draft: Draft, at: float) -> list[dict]:
-    """A cut delivers a request late, as a proxy may."""
+    """The chores that start and end maintenance beside a fault. A cut delivers a request late, as a proxy may."""
     draft.add(at + 6, 35, "loss", switch="tor-11-0", rate=0.005, direction="down", expect="either")
     toggling = _chore(2, "toggle_maintenance", DURATION_S - 8, switch="tor-11-1")
     hedging = _chore(2, "hedge_maintenance", DURATION_S - 8, switch="tor-11-7")
