@@ -1,6 +1,6 @@
 # The promises, checked from outside
 
-In no run was a page false, no node crashed, and no confirmed outcome, alert or acknowledgement was lost or changed.
+In these runs, of 1,200 switches or fewer, no page was false, no node crashed, and no confirmed outcome, alert or acknowledgement was lost or changed.
 The crowded audit at 1,200 switches still **fails**: one fault in seven is late behind policed mirrors, and far too few switches read healthy ([K12](bugs/K12.md)).
 Paging without the stores had five bugs, [GAP2](bugs/GAP2.md) to [GAP6](bugs/GAP6.md), which are mended. [The audit at 12,000 switches](full-size-audit.md) and [a record of one hour](hours-record.md) have their own tables.
 
@@ -57,8 +57,10 @@ None had a false page. "Slow start" means that processes which were killed took 
 | `fabrics` 85727 | 4 busy cores | 10 of 10 | 20.4 s | 81% | P4, P7, P28, by a slow start. P30, as in `families` |
 | `restores` 85729 | 4 busy cores | 9 of 9 | | | P4, by a slow start. P40: a new topology took 39 s. P29: a `prober_loss` notice for a second, after the lab refused three sends. P39, by a wrong check |
 | `rollbacks` 85732 | 4 busy cores | 9 of 9 | | | P4, by a slow start. P37: a lasting fault paged again after 10.9 s |
+| `lossless` 85742 | 9 busy cores | 48 of 48 | 10.2 s | 93% | P128: all six storms were named within 6.1 s, but so were other ports as four of them ended ([PFC2](bugs/PFC2.md)). P7. P28: half were healthy only 18.2 s after the last restart |
 
 Through the meant losses of `restores` and `rollbacks`, all 2.1 million recorded outcomes and 52 alert events that a disk had kept stood. The probe budget (P41) held in every second of 2.3 million probes.
+Eight simulated nights of `benchmarks/gnmi_nights.py`, from seed 85750, made 49 statements with gNMI in trouble, and none was false (P113, P114).
 With these runs P12, P13, P32, P33, P36, P38, P42, P44, P45, P49, P50 and P122 held too.
 
 ### Earlier testers' scripts
@@ -78,7 +80,7 @@ Each was read by someone who had not written the change.
 | a full ledger stops the probes | it counted from an earlier stop of 5 s after a restore, and so took 562,417 probes between the two for its own. Run again on the same record, it holds |
 | Alertmanager holds each open alert | it held with no readings at all, and now fails then |
 
-**Not checked:** P43; P46, but for [the audit at full size](full-size-audit.md); gNMI (P113, P114); an outage of more than two minutes; full or slow disks at 1,200 switches; and from P51 on, all that is not named above.
+**Not checked:** P43; P46, but for [the audit at full size](full-size-audit.md); gNMI on real processes; an outage of more than two minutes; full or slow disks at 1,200 switches; and from P51 on, all that is not named above.
 
 ## The check at `91ab07e6`
 
