@@ -46,6 +46,7 @@ The campaign `storms` found the first three in its first five seeds, and an inde
 | a switch whose own port is held can be left out for as long as that is reported | the report of the port above outlasted it by 2 s | the api node remembers for 15 s |
 | while there is a pause, all delay in its class may be its doing | a slow rack in another pod never warned | only in the pause's pod, or in a pod that is mostly slow |
 | the first pause by name will do as the cause | it was a server that was itself paused | "one of 13 pauses" |
+| a port with no held port beyond it is where the pause begins | an audit at 207 switches saw up to five ports named for 5 s as a storm ended, since the ports beyond them were cleared first | beside another pause, such a port must last for 10 s |
 | the mean of four seconds is the figure to give | a port of 25 ms was first said to add 3 | the last round's, if that is more |
 
 ## What round trips cannot show

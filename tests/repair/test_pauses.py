@@ -71,6 +71,13 @@ def test_delay_is_not_put_down_to_the_first_of_several_pauses(scene):
     assert all(event.text.endswith("one of 2 pauses") for event in node.between("host-0-1-0", "host-0-2-0").events)
 
 
+def test_a_port_that_is_cleared_last_as_a_storm_ends_is_not_named_and_one_that_stays_held_is(scene):
+    node, upstream = Node(scene), pause("spine-0-0:leaf-0-0", None)
+    node.warnings(1, POD, pause("tor-0-0:host-0-0-1", has_spread=True))
+    named = [("pause", "spine-0-0") in node.warnings(at, POD, upstream) for at in (3, 8, 14)]
+    assert named == [False, False, True]
+
+
 def test_ports_that_round_trips_cannot_tell_apart_list_each_other():
     spread = pause("a:1", has_spread=True), pause("b:2", has_spread=True)
     found = joined([*spread, pause("c:3"), pause("d:4"), pause("d:5", or_at=("d:6",))])

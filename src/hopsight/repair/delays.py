@@ -20,6 +20,7 @@ from hopsight.topology.graph import NONE
 from hopsight.topology.renumbering import carry
 
 FRESH_S = 15.0  # derived: two of a prober's reports, and the time to read them
+SETTLE_S = 10.0  # derived: a prober's late loopbacks count for 5 s, and its next word takes up to 3 s to be read
 TOPOLOGIES_KEPT = 16  # derived: for that long, with a change every second
 STANDING_QUEUE = "standing_queue"
 
@@ -33,6 +34,7 @@ class Delays:
         self._racks: dict[int, list[str]] = {}  # their names, in each of the last topologies that were shown
         self._numbered: tuple[object, dict[str, int]] = None, {}  # the last of those, and its racks' numbers
         self._held_at: dict[tuple[str, str], float] = {}  # by class and switch, when it last had a pause
+        self._due_at: dict[tuple[str, str], float] = {}  # by class and link between switches, when it may be listed
 
     @classmethod
     def of(cls, probing: Probing, fabric: Fabric) -> Self:
@@ -78,10 +80,20 @@ class Delays:
 
     def pauses(self, picture: Picture, now: float) -> list[Pause]:
         """The report of a port that only passed a pause on can outlast that of the port where it began."""
-        pauses = [pause for report, _ in self._fresh(picture, now) for pause in report.pauses]
+        pauses = self._settled([pause for report, _ in self._fresh(picture, now) for pause in report.pauses], now)
         held_at = {key: at for key, at in self._held_at.items() if now - at < FRESH_S}
         self._held_at = held_at = held_at | {(pause.traffic_class, pause.switch): now for pause in pauses}
         return joined((pause for pause in pauses if pause.switch in picture.fabric.number), held_at)
+
+    def _settled(self, pauses: list[Pause], now: float) -> list[Pause]:
+        """As a storm ends, its ports are cleared one by one, and for a while the last ones seem to be where it began.
+        So a port between switches that turns up within FRESH_S of another pause must last for SETTLE_S."""
+        stormy, due_at = {name for (name, _), at in self._held_at.items() if now - at < FRESH_S}, {}
+        for it in (pause for pause in pauses if not pause.address):
+            key = it.traffic_class, it.link
+            due_at[key] = self._due_at.get(key, now + SETTLE_S * (it.traffic_class in stormy))
+        self._due_at = due_at
+        return [it for it in pauses if it.address or due_at[it.traffic_class, it.link] <= now]
 
     def queues(self, picture: Picture, now: float) -> list[StandingQueue]:
         """Without those that may have spread from a pause."""
