@@ -29,7 +29,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FULL1](FULL1.md) | At full size a few faults are paged late, and a full machine reads partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
 | [GAP7](GAP7.md) | After a long outage of the stores, its outcomes take over 10 s to arrive | late or missed | none yet |
 | [PFC1](PFC1.md) | A storm of pauses in a class that is not declared lossless can page sound switches | wrong answer | `lab/sim/test_pfc_storms.py` |
-| [PFC2](PFC2.md) | As a storm of pause frames ends, ports that only passed it on are named for some seconds | wrong answer | none yet |
+| [PFC2](PFC2.md) | As a storm of pause frames ends, ports that only passed it on are named for some seconds (partly fixed) | wrong answer | `repair/test_pauses.py` |
 | [HID4](HID4.md) | An alert for one link leaves out a second fault of its switch (partly fixed) | wrong answer | `lab/sim/test_beneath_an_alert.py` |
 | [HOUR3](HOUR3.md) | Loss of 0.01% does not always get its warning in a minute (partly fixed) | late or missed | `localizer/test_slow_count.py`, `lab/sim/test_slow_count.py` |
 | [HOUR4](HOUR4.md) | An api node's memory was still growing after an hour (partly fixed) | other | `api/repair/test_wirings.py` |
