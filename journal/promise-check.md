@@ -65,7 +65,7 @@ With these runs P12, P13, P32, P33, P36, P38, P42, P44, P45, P49, P50 and P122 h
 
 ### Earlier testers' scripts
 
-Of the 34 scripts with which earlier testers had shown their bugs, 31 were run, and 30 exit 0. Each ran once, on three busy cores. They cover P117 to P119: one full disk, slow disks, distant nodes, an expired certificate and a crashed Alertmanager.
+Of the 34 scripts with which earlier testers had shown their bugs, 33 exit 0. Each ran once, on three busy cores. They cover P117 to P119: one full disk, slow disks, distant nodes, an expired certificate and a crashed Alertmanager.
 `store_fails_as_another_returns_empty` exits 1: it waits for `/alerts`, which has no quorum then ([OUT18](bugs/OUT18.md)).
 `drain_safe_after_resume` could not run, since it does not pass `as_of`, and exited 0 once it did. One import of the clients' rig had moved, and was changed too.
 
