@@ -1,7 +1,7 @@
 # A prober that is short of CPU
 
 A prober compares every loopback's payload, however short of time it is, so `healthy` holds for corruption too. That costs it 27 ns a probe.
-When it cannot send its plan, it keeps the full rate for as many racks as it can, and thins the rest to no less than 60%. Simulated at 85% of its plan, 29% of switches then read `partial`, where 76% did. **On real processes that gain did not show,** though pages came sooner.
+Thinning some racks to keep the full rate for the rest worked in simulations and **not on real processes, so it is only [a patch](patches/thinning.patch).** A prober that is late now makes that up to its suspects.
 The lab is 8% cheaper, and a large fleet sends under half as many loopback top-ups. **Together those about pay for the payloads, and no more: a machine that was a fifth short before still is.**
 
 ## The problem
@@ -70,7 +70,7 @@ Drills of 60 s with 34 faults, on seed 85200015. The prober had one core, of whi
 | with them, and late rounds larger for all follow-up | 4.39 | 46% | 4.2, 13.8 | at least 4 |
 | ... and [thinning before it gives up time](patches/thin-before-losing-time.patch) | 4.08 | over half | 5.3, never | at least 4 |
 | that, with late rounds larger only for the suspects | 3.66 | 57% | 3.2, 7.5 | 0 |
-| **as kept:** the same without that patch | 4.39 | 38% | 2.8, 8.1 | 0 |
+| **as in the patch:** the same without that patch | 4.39 | 38% | 2.8, 8.1 | 0 |
 
 In four earlier pairs all the processes shared three or four cores, and the new code was that of the second row.
 
@@ -81,7 +81,16 @@ In four earlier pairs all the processes shared three or four cores, and the new 
 | 85200013; side by side, on 17 pods | 2.63, 2.34 | 69%, 72% | 6.3, 4.2 | 6.9, 12.5 |
 | 85200014; the same, with the cores swapped | 2.53, 2.21 | 69%, 71% | 4.2, 3.7 | 7.9, 7.0 |
 
-**So the cliff is still there on real processes, and the new code sent 5 to 13% fewer probes in every pair.** Why is only partly known.
+Two last pairs differed only in thinning, and took turns as in the first table. Something else took a part of the prober's core in the first run with it.
+
+| seed | million probes a second, without and with | not healthy | p50, s | worst, s |
+| --- | --- | --- | --- | --- |
+| 85200016 | 4.72, 3.99 | 47%, 49% | 4.1, 3.5 | 10.1, 9.9 |
+| 85200017 | 4.98, 4.99 | 18%, 11% | 3.3, 2.9 | 11.2, 10.5 |
+
+At full size, on a host that withheld 500 to 1,700 CPU-seconds, three runs with thinning had 96 to 98% `partial`.
+
+**So the cliff stayed on real processes, and the new code sent 5 to 15% fewer probes in all pairs but one.** Thinning was taken out. Why it failed is only partly known.
 
 - A real prober that is short keeps losing time, which is taken from all of its racks. The pacer goes below 92% only once that has begun. The patch sheds sooner, and then sent far fewer.
 - Its pace wanders by ten points, so the edge of the thinned racks moves, and a rack that was thinned in the last 9 s is not healthy.

@@ -92,7 +92,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [SIX1](SIX1.md) | Among many faults, a shut link was paged, and a spine's chip was warned of for its leaf's loss (partly fixed) | wrong answer | `lab/sim/test_weaker_statements.py` |
 | [SIX3](SIX3.md) | With IPv6, some faults are paged late or not at all, and some gaps have no notice | late or missed | none yet |
 | [STOP4](STOP4.md) | A query, or the check of a topology, can take over 5 s and 200 MB | other | `api/test_sql.py` |
-| [THIN1](THIN1.md) | A prober that is a little short of CPU leaves too many of its ToRs `partial` (partly fixed) | other | none yet |
+| [THIN1](THIN1.md) | A prober that is a little short of CPU leaves too many of its ToRs `partial` | other | none yet |
 | [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls (partly fixed) | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
 | [TRU18](TRU18.md) | Alertmanager does not always get the present state at once | late or missed | `notify/test_present_state.py` |
 | [TRU19](TRU19.md) | A link's alert can stay held back after its maintenance has ended | late or missed | `notify/test_present_state.py` |

@@ -64,7 +64,7 @@ class TopUps:
             odds[0, ..., LOOPED] -= LOSS_COST * (self._bounds.newest()[self._tors, :, LOOPED] > 0)
         odds, bar = _by_kind(best_of(odds)), self._bounds.limit.clean
         ripe = min((now - self._bounds.started_at) / self._bounds.window_s, 1)
-        usual = np.reshape([_usual(each, bar * (ripe == 1)) for each in -_by_kind(clean[0, is_own])], (-1, 1, 1))
+        usual = np.quantile(-_by_kind(clean[0, is_own]), UNBOOSTED_SHARE, axis=(1, 2), keepdims=True)
         needed = np.minimum(bar * (2 * ripe - 1) + MARGIN, usual - MARGIN / 2) * (usual > bar * ripe)
         self._note_covered(is_possible := are_possible(self._evidence))
         wanted = np.flatnonzero((-needed < odds) & (odds < 0) & is_possible[..., None])
@@ -81,14 +81,6 @@ class TopUps:
         is_covered[self._tors] = is_possible[0]
         is_covered &= evidence.is_below_closed | (evidence.can_loop & np.isinf(evidence.policers.limits[LOOPBACKS]))
         is_covered &= evidence.mirrors.shares.max(axis=(1, 2)) < LOSSY_SHARE
-
-
-def _usual(sent: np.ndarray, bar: float) -> np.floating:
-    """What the baseline gives a test, in odds. Racks that a hurried prober has thinned are left out, if others pass."""
-    usual = np.quantile(sent, UNBOOSTED_SHARE)
-    if usual < bar and np.mean(sent > bar) > UNBOOSTED_SHARE:
-        return np.quantile(sent[sent > bar], UNBOOSTED_SHARE)
-    return usual
 
 
 def are_possible(evidence: Evidence) -> np.ndarray:
