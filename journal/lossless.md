@@ -67,3 +67,8 @@ The second lot had no false pause. Two of the nine passed every check.
 | `85400103` | two ToRs' faults were late or missed | the same |
 | `85400104` | two ports' faults took 15 and 16 s | not compared |
 | `85400113` | a flapping fault's alert was still open after 60 s | it ended after 45 s. A storm that holds every rack puts off an all-clear |
+
+## The drill
+
+`drills/pfc-storm.yaml` ran three times on three shared cores, and passed twice. The second run named both storms, in 5.7 and 5.5 s, and failed `healthy_when_quiet` with 15%.
+Its record was not kept. In the third the probers shed to about half of their pace, so too little CPU is the likely cause.
