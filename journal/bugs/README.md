@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (99)
+## Open, or partly fixed (100)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -50,8 +50,9 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [LOUD11](LOUD11.md) | Loss on the way to hosts that never answer is not paged where copies are interleaved | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [LOUD12](LOUD12.md) | Long outages are not paged at a ToR without IP-in-IP that copies before it drops | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [LOUD16](LOUD16.md) | A chip that drops all but the smallest packets on two links is not paged (partly fixed) | late or missed | `lab/sim/test_heavy_loss_on_links.py`, `lab/sim/test_on_some_seeds.py` |
-| [MIL1](MIL1.md) | At a million NICs, a fifth of sound switches read partial | other | none yet |
-| [MIL2](MIL2.md) | At a million NICs, a reader of the outcomes falls behind | late or missed | none yet |
+| [MIL1](MIL1.md) | At a million NICs, half of the sound switches read partial (partly fixed) | other | `lab/sim/test_above_the_pods.py`, `lab/sim/test_late_capture.py` |
+| [MIL2](MIL2.md) | At a million NICs, a reader of the outcomes falls behind (partly fixed) | late or missed | `ledger/test_ledger.py` |
+| [MIL3](MIL3.md) | At a million NICs, a ledger that has become slow can stay so, and hopsight blind | late or missed | none yet |
 | [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds (partly fixed) | other | `lab/sim/test_claims.py` |
 | [N5](N5.md) | One due fault in ten never gets its alert on a simulated working day (partly fixed) | late or missed | `lab/sim/test_working_day.py`, `lab/sim/test_quiet_loss_still_missed.py` |
 | [N26](N26.md) | A leaf's quiet loss on its way up is not alerted beside a dead spine (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
