@@ -127,6 +127,8 @@ It is the policer that keeps the peak: at one time 14 leaves and 2 ToRs had been
 
 ## Outages against the switch's own policer
 
+**This was built and taken out again:** it is [a patch](patches/outages-by-shadows.patch), and the last two points below say why.
+
 In five traced runs the slowest outages all waited on one rival: the switch's own policer of IP-in-IP, with its hosts for the routed probes. Each outage gave about 0.25 in odds against that pair, and marked probes met 2.5 to 5 a second.
 A policer cuts a run each time that it runs dry, and most of a suspect's loopbacks are shadows. So while that is its rival, those go in long runs, and `inference/outages.py` counts the whole ones and the cut ones with the marked.
 The whole ones count for no more than the marked ones, since no copy shows where they were lost.
@@ -144,6 +146,9 @@ Six pods of 12 racks were simulated with a large fleet's budget and busy probers
   Behind a policed mirror it now asks for a quarter of what a steady fault would give. No simulated run met the case, so its gain is not measured.
 - **Tried and dropped,** for outages of a ToR's replies: four times the loopbacks as controls, and more short runs. The rivals fell sooner, but a deep queue is ruled out by about 80 lost marked probes, and those came later. With 5 ms outages 8 such pages took 5.0 s, against 4.4.
 - **With 2 ms outages the simulator shows no tail.** Its pages took 2.9 s on average and 4.8 at worst, so it does not show all that delays them at full size.
+- **At full size it did not make the drill pass.** One run, seed 85003, paged 299 of 300 in time, with a p99 of 8.0 s and no false alert. The slowest outages took 8.7 and 7.7 s, and the second got no shadows at all.
+  The late page, at 11.1 s, was for 0.1% at a ToR whose trial was already open for its everyday congestion. That machine sent 39.9 million probes a second, and 19% read `partial`.
+- **It moved the draws of pinned simulations behind policed mirrors.** As first written, one then told 69% as 33%. Applied only after three outages, it brought out [SIZE2](bugs/SIZE2.md) in another.
 
 ## Not built
 
@@ -152,7 +157,7 @@ Six pods of 12 racks were simulated with a large fleet's budget and busy probers
 
 ## What is left
 
-- Outages of 2 ms come five times a second. On the way into a switch, 20 to 40 must take loopbacks before its own policer of IP-in-IP is ruled out, and those pages took 7 to 15 s. The shadows now [halve that number](#outages-against-the-switchs-own-policer).
+- Outages of 2 ms come five times a second. On the way into a switch, 20 to 40 must take loopbacks before its own policer of IP-in-IP is ruled out, and those pages took 7 to 15 s. The shadows [could halve that number](#outages-against-the-switchs-own-policer).
 - In three of the last four runs, the alert of one leaf or spine was not resolved within 60 s of its fault's end; in the three runs before, none. One had a 2% link, and another's alert listed three faults for one.
   The cause was not found, and may be among these mends. A tenth with 31 faults at leaves and a killed analyzer did not show it.
 - While a switch is sighted, the best fit to its marked losses sometimes gives it none of them, for seconds on end.

@@ -9,7 +9,6 @@ share of both kinds. So does a fault that takes all of one size or class, and it
 import numpy as np
 
 from hopsight.cluster.messages import PINNED, SCATTERED, SLOW_HOST, TAIL, WHOLE_RUN
-from hopsight.cluster.shadows import END, SHADOW, WHOLE
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import changed, on_side
 from hopsight.localizer.evidence.losses import SHOWN, last_hops
@@ -19,9 +18,7 @@ from hopsight.localizer.inference.fit import routed_and_looped
 from hopsight.localizer.inference.patterns import OUTAGE
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.tuning import ACTIVE_S, ENOUGH, GROSS_LOSS, LARGE_SHARE, RECENT_S, RIVAL_ODDS, WIDE_MARGIN
-from hopsight.plan.rounds import RUN, join
 from hopsight.topology.graph import DOWN, UPPER
-from hopsight.topology.routes import MAX_HOPS
 
 
 def weigh_as_outages(
@@ -49,10 +46,7 @@ def is_no_policer(evidence: Evidence, weighing: Weighing, now: float) -> bool:
 
 def _cuts_few_runs(evidence: Evidence, fault: np.void, now: float) -> bool:
     """Whether the runs that came to the switch from above, since its policer was last overrun, were lost whole and
-    seldom cut. Fewer loopbacks will do if routed runs are lost whole too, which busy hosts do not bring about.
-
-    Behind a policed mirror most loopbacks are shadows, so those are the runs that a policer would cut. No copy shows
-    where one was lost, so whole ones count for no more than the marked ones do."""
+    seldom cut. Fewer loopbacks will do if routed runs are lost whole too, which busy hosts do not bring about."""
     if (fault["mode"], fault["pattern"]) != (SHOWN, OUTAGE):
         return False
     logged = evidence.log.after(now - 2 * ACTIVE_S)
@@ -63,20 +57,10 @@ def _cuts_few_runs(evidence: Evidence, fault: np.void, now: float) -> bool:
     looped, routed = losses["events"] * (losses["nic"] < 0), losses["events"] * (losses["nic"] >= 0)
     is_whole, is_cut = losses["flags"] & WHOLE_RUN > 0, losses["flags"] & TAIL > 0
     whole, cut, routed_whole = looped @ is_whole, looped @ is_cut, routed @ is_whole
-    whole_shadows, cut_shadows = _lost_shadows(evidence, int(fault["node"]))
-    whole, cut = whole + min(whole_shadows, whole), cut + cut_shadows
     routed_cut = routed @ (losses["flags"] & (TAIL | SCATTERED | SLOW_HOST) > 0)
     if routed_whole > ENOUGH / WIDE_MARGIN + 2 * WIDE_MARGIN * routed_cut:
         return bool(whole > ENOUGH / 2 + WIDE_MARGIN * cut)
     return bool(whole > ENOUGH + WIDE_MARGIN**2 * cut)
-
-
-def _lost_shadows(evidence: Evidence, node: int) -> tuple[int, int]:
-    """Of the long runs of unmarked loopbacks that lately went through the switch: those lost whole, and those cut."""
-    rows = join([np.zeros(0, SHADOW), *(each for span in evidence.shadows.spans.values() for each in span.losses)])
-    is_through = ((rows["path"] == node) & (np.arange(MAX_HOPS) < rows["hops"][:, None])).any(axis=1)
-    fates = rows["fate"][is_through & (rows["nic"] < 0) & (rows["run"] >= RUN)]
-    return int((fates == WHOLE).sum()), int((fates == END).sum())
 
 
 def _takes_routed_runs_too(evidence: Evidence, weighing: Weighing) -> bool:

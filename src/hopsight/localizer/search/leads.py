@@ -47,15 +47,15 @@ from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import BOUNCE, NONE, UP, UPPER
 
 
-def is_past_burst(weighing: Weighing, long_s: float, now: float) -> bool:
+def is_past_burst(weighing: Weighing, now: float) -> bool:
     """Whether the lead is of whole runs that another cause explains better, and that have all but stopped. They would
-    go on being the best fit, and hide a quiet fault for as long as they were counted. Behind a policed mirror a count
-    lasts `long_s`, and few of even a steady fault's outages are then recent."""
+    go on being the best fit, and hide a quiet fault for as long as they were counted."""
     if weighing.margin >= 0 or weighing.fault["pattern"] != OUTAGE or not is_promising(weighing.fault):
         return False
-    events, recent_s = weighing.own_events, SILENT_S / 2
-    if_steady = (events.sum() - LEAST_EVENTS / 2) / max(long_s / recent_s, 1)
-    return bool(events[weighing.rows["at"] > now - recent_s].sum() < if_steady / WIDE_MARGIN)
+    events = weighing.own_events
+    return bool(
+        events[weighing.rows["at"] > now - SILENT_S / 2].sum() < (events.sum() - LEAST_EVENTS / 2) / WIDE_MARGIN
+    )
 
 
 def aim_at(weighing: Weighing) -> Aim:

@@ -53,8 +53,6 @@ class ShadowStreams:
             is_settled = sighting and sighting.critical_odds > 2 * CRITICAL_ODDS
             share = 1 / 2 if is_settled else 1
             streams = self._through_and_round(node, aim, SHORT_RUN if is_short else RUN)
-            if node in aims and trials[node].is_doubted and trials[node].may_be_own_policer:  # which cuts long runs
-                streams = [it._replace(run=RUN) if it.node == node and it.kind != ROUTED else it for it in streams]
             losing += [stream._replace(rate=share * stream.rate) for stream in streams]
         return [[it._replace(marked=False) for it in each if it.kind != HOMEWARD] for each in (losing, others)]
 

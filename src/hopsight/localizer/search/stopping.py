@@ -94,7 +94,7 @@ def has_enough(evidence: Evidence, trial: Trial, now: float) -> bool:
     is_full = evidence.news[trial.node] > 2 * ENOUGH and now - trial.began_at > 2
     if not is_full or trial.lead is None or trial.lead["events"] <= ENOUGH:
         return False
-    is_outage = trial.fault is None and trial.may_be_own_policer
+    is_outage = trial.fault is None and trial.lead["pattern"] == OUTAGE and trial.rival == trial.node
     if is_outage and trial.lead["events"] < 2 * ENOUGH and math.isfinite(evidence.policers.copy_limits[trial.node]):
         return False
     is_thin = trial.lead["events"] * trial.lead["rate"] < 2 * ENOUGH  # that count's odds are about half of this

@@ -8,7 +8,7 @@ import numpy as np
 
 from hopsight.base.records import Wait
 from hopsight.localizer.inference.odds import odds_against
-from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
+from hopsight.localizer.inference.patterns import QUEUE, RANDOM
 from hopsight.localizer.search.aim import Aim
 from hopsight.localizer.tuning import (
     BACKGROUND,
@@ -103,11 +103,6 @@ class Suspect:
     def nears_warning(self) -> bool:
         """Whether the suspect keeps losing a few marked probes, unlike a full queue, and lacks only more."""
         return self.stage is Stage.quiet and self.is_promising and self.wait is Wait.losses and not self.is_congested
-
-    @property
-    def may_be_own_policer(self) -> bool:
-        """Whether it seems to have outages, and its own sound gear is the nearest rival."""
-        return self.lead is not None and self.lead["pattern"] == OUTAGE and self.rival == self.node
 
     @property
     def is_loud(self) -> bool:

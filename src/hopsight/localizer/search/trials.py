@@ -340,9 +340,7 @@ class Trials(dict[int, Trial]):
             weighing = weigh_as_sighted(evidence, node, self.sighted[node], weighing, rows, work) or weighing
         if weighing and self._shows_policer(weighing):
             evidence.policers.note_policing(weighing.rival)
-        long_s = (now - trial.began_at) * math.isfinite(evidence.policers.copy_limits[node])
-        is_past = weighing and is_past_burst(weighing, long_s, now)
-        if weighing and trial.fault is None and (is_past or trial.has_fallen(weighing.fault)):
+        if weighing and trial.fault is None and (is_past_burst(weighing, now) or trial.has_fallen(weighing.fault)):
             self._aim_afresh(trial, now)
             return
         is_loud = weighing and weighing.supposed_rate > LOUD and weighing.fault["events"] > ENOUGH / 2
