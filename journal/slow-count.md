@@ -33,7 +33,25 @@ On `tenth-production`, simulated with seed 83900301, old and new both passed, an
 - **Neighbours.** In `quiet-neighbours` 4 of 15 still wait on a rival for good. Those read healthy, since their floor was truly under 0.1%.
   A switch whose marked losses are past background by odds of 12, and that no known fault explains, now reads `partial` for 30 s.
 - **12,000 switches** were not run. There a ToR gets half the baseline, and a cell has fewer places.
-- **Links that lose 0.1%** have no slow count yet.
+- **Links that lose 0.1%** have no slow count. One was built and measured, as follows.
+
+## A slow count for links
+
+It is [a patch](patches/slow-links.patch), with its drill and a line for `hopsight plan`. It was left out because no campaign draws it, nobody else has tried to break it, and it adds about 85 lines to the localizer. So nothing is promised of such links.
+
+It counts each link's lost unmarked loopbacks, fading over two minutes, and compares them with those of its lower end's other uplinks. After the first 90 s, each cell tries its likeliest link every 2.5 s, if the odds are over 6.
+
+**A wrong guess: that such links are not found without it.** Each lost loopback has its route boosted, and all of that boost crosses the link. In three simulations with 32 uplinks at each leaf, all 24 were named in 1 to 10 s, before the count began.
+But a link there has about 970 loopbacks a second, and the thinnest at Larkfield has 135. So it was run once at full size, with 60 such links on the working day's background and seed 85005:
+
+| links | named | median, slowest s | named before the count began |
+| --- | --- | --- | --- |
+| ToR to leaf | 20 of 20 | 8, 24 | 20 |
+| spine to border | 9 of 10; the other was paged as its whole spine | 9, 70 | 9 |
+| leaf to spine | 29 of 30 | 104, 212 | 9 |
+
+No alert was false, and 241 links were tried. Without the count, about 23 of those 30 would be named in five minutes if the first 70 s are typical; that was not run.
+The trial is the weak step: it proved fewer than half of the bad links that it was given, and the one that was missed had been tried six times. Why was not traced.
 
 ## What it broke
 

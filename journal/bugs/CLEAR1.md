@@ -1,6 +1,6 @@
 # CLEAR1: A bad link loses its alert when the switch that names it begins to lose a little
 
-- **State:** fixed
+- **State:** partly fixed
 - **Kind:** wrong answer
 - **Test:** `tests/lab/sim/test_open_faults.py::test_a_loud_link_keeps_its_alert_when_the_spine_that_names_it_begins_to_lose_a_little`
 - **Found by:** `larkfield-production` with new faults, in two runs of two
@@ -15,9 +15,9 @@ A loud link gets few probes, so the spine's quiet loss fitted best, and its proo
 **The first fix did not work.** Its order of parts read the list from inside `list.sort`, where that is empty, and its test passed because the leaf named the link. Three runs at full size showed it.
 The test now makes the spine name the link. In 60 pods with cells, 4 of 4 simulations failed before the second fix, and 2 of 2 pass. It has not been run at full size since.
 
-**At a ToR** the whole switch still came first, so the event's own fields lost the leaf, which the checks count as a false all-clear. The louder link now stays first there too, if the copies leave its far end in doubt
+**At a ToR** the whole switch still came first, so the event's own fields lost the leaf, which the checks count as a false all-clear. A louder link that was first now stays so there too, if the copies leave its far end in doubt
 (`tests/lab/sim/test_open_faults.py::test_so_does_a_loud_uplink_that_its_tor_names`). Putting every louder link first failed three tests, in which the ToR had copied the probes before it lost them. The leaf is then sound, and no traffic can go round the ToR.
 
-A link that comes after the whole ToR's fault is still listed second, so only `parts` and the summary name it.
+**What is left.** A link that comes after the whole ToR's fault is still listed second, so only `parts` and the summary name it.
 
 The summary did not name the link either, if the ToR's own part listed two causes. It now has every part (`tests/status/test_wording.py`).

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (100)
+## Open, or partly fixed (104)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -11,10 +11,12 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [ALR9](ALR9.md) | One link that loses the least that is due is not bounded by `healthy` (partly fixed) | late or missed | `lab/sim/test_production_seeds.py`, `localizer/test_healthy.py` |
 | [ALR11](ALR11.md) | A bundle's faulty member can be missed, or told only as its switch (partly fixed) | late or missed | `lab/sim/test_open_details.py` |
 | [B-V2](B-V2.md) | Loss of only the largest packets on a ToR's way up is paged late (partly fixed) | late or missed | `prober/test_rates.py` |
+| [BUN1](BUN1.md) | A bad member of a bundle was warned of as the whole sound spine at its far end | wrong answer | none yet |
 | [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py`, `lab/sim/test_quiet_loss_still_missed.py` |
 | [CELL5](CELL5.md) | Most of the probes that a right alert lists can be a neighbour's (partly fixed) | other | `localizer/test_listing.py`, `lab/drill/test_end_of_record.py` |
 | [CELL7](CELL7.md) | While machines keep failing at full size, a few quiet faults are paged late (partly fixed) | late or missed | none yet |
 | [CHG4](CHG4.md) | A change of the probers' links or of the number of cells restarts the nodes (partly fixed) | late or missed | `cluster/test_translation.py` |
+| [CLEAR1](CLEAR1.md) | A bad link loses its alert when the switch that names it begins to lose a little (partly fixed) | wrong answer | `lab/sim/test_open_faults.py` |
 | [CLI13](CLI13.md) | A loud fault on a ToR's uplink hides loss on the whole ToR (partly fixed) | late or missed | `lab/sim/test_two_faults.py` |
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
 | [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged (partly fixed) | late or missed | `lab/sim/test_nearly_dead.py`, `lab/sim/test_stopped_tors.py` |
@@ -92,6 +94,8 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds (partly fixed) | wrong answer | `lab/sim/test_old_leads.py`, `lab/sim/test_swept_seeds.py` |
 | [SIX1](SIX1.md) | Among many faults, a shut link was paged, and a spine's chip was warned of for its leaf's loss (partly fixed) | wrong answer | `lab/sim/test_weaker_statements.py` |
 | [SIX3](SIX3.md) | With IPv6, some faults are paged late or not at all, and some gaps have no notice | late or missed | none yet |
+| [SIZE2](SIZE2.md) | Very short outages were once said to take mainly large packets | wrong answer | none yet |
+| [STALL1](STALL1.md) | A warning grew tenfold for what its rack's stalled hosts had dropped | wrong answer | none yet |
 | [STOP4](STOP4.md) | A query, or the check of a topology, can take over 5 s and 200 MB | other | `api/test_sql.py` |
 | [THIN1](THIN1.md) | A prober that is a little short of CPU leaves too many of its ToRs `partial` | other | none yet |
 | [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls (partly fixed) | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
@@ -108,7 +112,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 
-## Fixed (950)
+## Fixed (949)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -260,7 +264,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [CHG5](CHG5.md) | While the topology keeps changing under policers, an alert can be late | late or missed | `prober/test_caps.py` |
 | [CHG6](CHG6.md) | At 12,000 switches on one machine, constant changes of topology make the probers shed | late or missed | `cluster/test_versions.py`, `lab/sim/test_changing_topology.py` |
 | [CHG7](CHG7.md) | An update gave a quiet fault nine times its rate, just after its prober had died | wrong answer | `localizer/test_undercount.py` |
-| [CLEAR1](CLEAR1.md) | A bad link loses its alert when the switch that names it begins to lose a little | wrong answer | `lab/sim/test_open_faults.py` |
 | [CLI1](CLI1.md) | A drain is `safe` over a lossy uplink, if the ToR's alert is for the whole switch | wrong answer | `api/repair/test_parts.py` |
 | [CLI2](CLI2.md) | `verify` passes a switch in maintenance that drops east-west packets on one link | wrong answer | `api/repair/test_verdicts.py` |
 | [CLI3](CLI3.md) | With a prober in a rack, an alert names the wrong servers and pages their teams | wrong answer | `api/repair/test_wirings.py` |
