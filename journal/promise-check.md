@@ -1,6 +1,7 @@
 # The promises, checked from outside
 
-In these runs, of 1,200 switches or fewer, no page was false, no node crashed, and no confirmed outcome, alert or acknowledgement was lost or changed.
+In these runs, of 1,200 switches or fewer, no sound switch was paged, though one got a warning ([OUT26](bugs/OUT26.md)). No node crashed, and no confirmed outcome, alert or acknowledgement was seen to be lost or changed.
+**The repeat on the final code failed,** on a machine that lost most of its CPU halfway through, so it shows little.
 The crowded audit at 1,200 switches still **fails**: one fault in seven is late behind policed mirrors, and far too few switches read healthy ([K12](bugs/K12.md)).
 Paging without the stores had five bugs, [GAP2](bugs/GAP2.md) to [GAP6](bugs/GAP6.md), which are mended. [The audit at 12,000 switches](full-size-audit.md) and [a record of one hour](hours-record.md) have their own tables.
 
@@ -41,6 +42,16 @@ Each run was made once, and all are listed. *Idle* is a virtual machine of 32 EP
 
 In `storeless` all three stores are away for two minutes. A ToR is dead for 30 s of them and another loses 1%, among faults of 0.1%, a killed analyzer and a paused prober. In both runs those two were paged in 10 s, and afterwards each was one alert.
 The median of healthy switches leaves those two minutes out. The request to pause took 8.5 s to stop the probes.
+
+### The repeat on the final code
+
+Three runs went side by side at `88889120`. The machine's host withheld about a tenth of its CPU until second 150, and then 30 to 67%. All three failed, and there was no time to run them again.
+
+| run | checks broken | until second 150 | afterwards |
+| --- | --- | --- | --- |
+| `crowded` 85740 | 10 | 46 of 52 faults in time, and one never. **One false warning** of 54 alerts (OUT26), whose three probes were the only wrong ones of 298. One all-clear was late, one notice missing, and none of 310 false. 8 of 280 readings were blind. The median was 12% healthy | The readers ended without the outcomes of 0.2 to 0.3% of the sampled probes, and the drill's last reading got none. The audit's own second reading has all 4.0 million outcomes and 196 events that had been read |
+| `storeless` 85723 | 21 | All 23 faults that began from 10 s before the outage until then paged in 10 s, the four of GAP6 included. Nothing was confirmed without the stores | The stores took 12 s to serve, and probing stopped. Only 16 of 37 alerts reached a reader, six of them so late that they count as false. The drill's last reading has every event that had been read. Whether every probe got its outcome is not known |
+| `lossless` 85742 | 23 | One port was wrongly named as a pause for a second (PFC2) | 41 of 48 faults were alerted, and two true ones reached a reader 43 s after their faults had ended, so they count as false. The audit's second reading got nothing, so its checks call every acknowledgement lost. The drill's last reading has all 138 events |
 
 ### Smaller runs
 

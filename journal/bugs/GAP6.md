@@ -17,4 +17,6 @@ In the run before, the same failure had hit a standby.
 | rank by whether it has read them lately | every slow commit would move cells between their holders |
 | let it start from the api nodes' copy of the alerts | it has not confirmed its topology either, and a stale file must write nothing |
 
+**At size.** With the same seed at `88889120`, the standby paged those four in time.
+
 **What is left.** If all of a cell's holders restart in one outage, its faults wait for the ledger.

@@ -11,6 +11,7 @@ Alertmanager held those warnings, and the shipped route's wait of a minute kept 
 **Cause, by reading.** A port begins a pause if its loopbacks were late, and each port of the next switch has passed a quick one since. As a storm ends, the ports beyond can get their quick loopbacks before the port itself does, while its late ones are still recent.
 In a larger fabric each port gets fewer loopbacks, so that lasts longer.
 
-**Fix.** An api node lists a port between switches that turns up during or just after another pause only once it has lasted for 10 s. The audit has not been run since, and a node that has just started knows of no earlier pause.
+**Fix.** An api node lists a port between switches that turns up during or just after another pause only once it has lasted for 10 s. A node that has just started knows of no earlier pause.
+The same seed was run again at `88889120`, and only its first four storms ended before its machine stalled. One port between switches was still named, for about a second, 15 s after the first had ended.
 
 **A fix in the prober,** which was not tried: require a late loopback at the port that was sent after the ports beyond had turned quick.

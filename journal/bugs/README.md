@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (104)
+## Open, or partly fixed (105)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -89,6 +89,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [OUT22](OUT22.md) | At three probes a second for each NIC, 5% loss at a leaf can take over 10 s | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it (partly fixed) | other | `lab/sim/test_cut_seeds.py`, `lab/sim/test_on_some_seeds.py` |
 | [OUT25](OUT25.md) | While the localizers are short of CPU, an alert can miss that its fault has grown | wrong answer | none yet |
+| [OUT26](OUT26.md) | Just after every node has restarted, a ToR's policer of IP-in-IP can get a warning for loss | wrong answer | none yet |
 | [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR may not be paged (partly fixed) | late or missed | `api/repair/test_verdicts.py`, `lab/sim/test_side_by_side.py` |
 | [REG2](REG2.md) | Quiet loss of replies that come seconds late can go unpaged (partly fixed) | late or missed | `lab/sim/test_stalled_hosts.py` |
 | [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds (partly fixed) | wrong answer | `lab/sim/test_old_leads.py`, `lab/sim/test_swept_seeds.py` |
