@@ -1,7 +1,7 @@
 # A shorter manual
 
 **The manual was rewritten page by page, with one place for each subject.** The README went from 26.6 KB to 6.5, and the pages of `docs/` from 44,400 words to 22,400.
-The list of known issues, 3,100 words, moved there from the README, and is not counted in either figure.
+The list of known issues, 3,100 words, moved there from the README, and is not counted in either figure. With the features that came next, the pages have 23,500 words.
 
 ## The problem
 
