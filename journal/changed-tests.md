@@ -508,3 +508,18 @@ A new case of `test_rate` had a guessed bound on its interval, failed by it, and
 
 `test_a_cut_holds_bytes_back_and_loses_none` looked for a bystander's line as soon as another connection's had come, and nothing orders the two. It failed once so, and fails when the callee is made 50 ms slow to take up a call.
 It now waits a second for that line, and as long for its absence. Someone who did not write the change found it as strict. Neither version shows that a bystander gets through during the cut.
+
+## From b18ac24d to 0.3.0
+
+Every test and check was compared by its syntax tree, apart from docstrings and [new names](renamed-tests.md). No test that passed became an expected failure.
+
+| what | why |
+| --- | --- |
+| six tests of comparing one payload in eight, and of the NIC's checksum flag, are gone | so is that code. A test in `test_whole_probers` demands that a hurried prober compare every payload |
+| `test_a_node_can_tell_whether_a_peer_knows_a_column` is gone | so is the gate for analyzers of 0.2.0 |
+| `alerts_acknowledged` wants no acknowledgement of an alert that ended while the stores had no quorum | it had passed only because the acknowledgement displaced the alert's end ([GAP2](bugs/GAP2.md)) |
+| the audit's `most_switches_read_healthy` leaves out an outage of over 60 s | nothing may read healthy then, and only the new run `storeless` has one |
+| the audit's check of a full ledger reads its statuses once | the condition is the same |
+| the runbook's test looks for each word in the page that now explains it | the words are the same |
+
+The three changed checks were each read by someone who did not write the change. One proposed change was refused: `no_fault_hidden` would have accepted [HID4](bugs/HID4.md)'s new, weaker statement.
