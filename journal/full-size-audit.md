@@ -39,6 +39,15 @@ The checker had written none of the system before the first run. Afterwards it c
 
 The drills' own verdicts also have a maintenance that began late while nodes were away: by 4.1 s, and by 12.2 s. In the second run 14,421 outcomes count as lost in the restart. The second reading had not reached the end, so that run shows neither that they were lost nor that they were kept.
 
+### The third run
+
+`88889120` ran with seed 85812, while its host withheld 5 of the 32 cores. It sent 20.6 million probes a second, and 28% of them waited for the lab. **It broke 21 checks.**
+
+- **Held:** no false alert of 54, no wrong probe of 241, and no false notice of 1,937. All 169 events and 55 acknowledgements were read again after everything was killed.
+- **Late:** 25 of 55 faults, with a p50 of 9.6 s. The pager was up to 15 s behind the feed, and `HopsightBlind` paged twice with no outage. In the median reading no switch was healthy.
+- **The api nodes fell behind again** ([FEED1](bugs/FEED1.md)): outcomes took 121 s at the median, and the webhooks got under a third of the events. The second reading did not reach the end, so the run does not show whether the 91,491 outcomes that it lacks were kept.
+- **Not traced:** about 40,000 probes had a definite outcome and no row on the wire. They are probably from before the lab began to count, since the check tells those only by when their outcomes were read.
+
 ## What was traced
 
 These are of the first run. Of the second, only OFF1 and FEED1 were traced.

@@ -1,7 +1,7 @@
 # The promises, checked from outside
 
 In these runs, of 1,200 switches or fewer, no sound switch was paged, though one got a warning ([OUT26](bugs/OUT26.md)). No node crashed, and no confirmed outcome, alert or acknowledgement was seen to be lost or changed.
-**The repeat on the final code failed,** on a machine that lost most of its CPU halfway through, so it shows little.
+**The repeat on the final code failed,** on a machine that lost most of its CPU halfway through. On a second machine `storeless` broke one check, for late outcomes, and `crowded` seven.
 The crowded audit at 1,200 switches still **fails**: one fault in seven is late behind policed mirrors, and far too few switches read healthy ([K12](bugs/K12.md)).
 Paging without the stores had five bugs, [GAP2](bugs/GAP2.md) to [GAP6](bugs/GAP6.md), which are mended. [The audit at 12,000 switches](full-size-audit.md) and [a record of one hour](hours-record.md) have their own tables.
 
@@ -45,13 +45,20 @@ The median of healthy switches leaves those two minutes out. The request to paus
 
 ### The repeat on the final code
 
-Three runs went side by side at `88889120`. The machine's host withheld about a tenth of its CPU until second 150, and then 30 to 67%. All three failed, and there was no time to run them again.
+Three runs went side by side at `88889120`. The machine's host withheld about a tenth of its CPU until second 150, and then 30 to 67%. All three failed.
 
 | run | checks broken | until second 150 | afterwards |
 | --- | --- | --- | --- |
 | `crowded` 85740 | 10 | 46 of 52 faults in time, and one never. **One false warning** of 54 alerts (OUT26), whose three probes were the only wrong ones of 298. One all-clear was late, one notice missing, and none of 310 false. 8 of 280 readings were blind. The median was 12% healthy | The readers ended without the outcomes of 0.2 to 0.3% of the sampled probes, and the drill's last reading got none. The audit's own second reading has all 4.0 million outcomes and 196 events that had been read |
 | `storeless` 85723 | 21 | All 23 faults that began from 10 s before the outage until then paged in 10 s, the four of GAP6 included. Nothing was confirmed without the stores | The stores took 12 s to serve, and probing stopped. Only 16 of 37 alerts reached a reader, six of them so late that they count as false. The drill's last reading has every event that had been read. Whether every probe got its outcome is not known |
 | `lossless` 85742 | 23 | One port was wrongly named as a pause for a second (PFC2) | 41 of 48 faults were alerted, and two true ones reached a reader 43 s after their faults had ended, so they count as false. The audit's second reading got nothing, so its checks call every acknowledgement lost. The drill's last reading has all 138 events |
+
+Two of them were then run once more with the same code and seeds, on 16 cores each of another machine. Its host withheld about 3 cores. Both sets count.
+
+| run | checks broken | what held | what did not |
+| --- | --- | --- | --- |
+| `storeless` 85723 | 1 | All 37 faults were alerted in time, 27 of them without the stores, within 6.3 s. None was false. 6.2 million outcomes, 120 events and 25 acknowledgements were read again after everything was killed | Outcomes came up to 13.0 s after the stores' return ([GAP7](bugs/GAP7.md)) |
+| `crowded` 85740 | 7 | No false alert of 52, no wrong probe of 274, and no false notice of 311. 4.6 million outcomes, 185 events and 58 acknowledgements were read again | 46 of 52 faults were in time. One rate was 4.1 times the true one ([REG4](bugs/REG4.md)), one all-clear was late, and one notice missing. Both api nodes were blind for seconds while four nodes were away. The median was 12% healthy, and health came slowly after a gap |
 
 ### Smaller runs
 
