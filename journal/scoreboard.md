@@ -28,6 +28,36 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### bfbd491c, against ebbdb235, at full size
+
+`larkfield-production`, alternately, on one virtual machine of 32 EPYC cores, with the faults moved to other pods in each pair. bfbd491c is 0.3.0 with [thinning](room-to-spare.md) and longer shadows for outages, which were then both taken out.
+**Every run fails, and the new code is behind in each pair.** The host withheld 1 to 10 cores, so no difference is sure. None had a false alert.
+
+| commit | seed | in time, of 300 | p50, p99 s | `partial` | million probes a second | system cores | CPU-seconds withheld | it also failed for |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ebbdb235 | 85911 | 283 | 4.7, 15.3 | 94% | 12.7 | 16.2 | 1,561 | events that the lab began late |
+| bfbd491c | 85911 | 272 | 5.2, 20.3 | 96% | 13.9 | 18.4 | 963 | late outcomes; an alert that stayed open; a gap in the readings |
+| ebbdb235 | 85912 | 300 | 3.2, 7.0 | 46% | 24.8 | 19.1 | 158 | |
+| bfbd491c | 85912 | 247 | 6.4, never | 98% | 9.9 | 17.0 | 1,665 | too few marked probes; a gap in the readings |
+| ebbdb235 | 85913 | 296 | 3.9, 11.7 | 70% | 18.3 | 18.1 | 748 | |
+| bfbd491c | 85913 | 294 | 4.1, 10.5 | 97% | 17.8 | 19.8 | 519 | an alert that stayed open |
+
+### Single runs on the way to 0.3.0
+
+Each had the drill's own faults and a machine of 32 EPYC cores to itself. No older commit took turns with them. None had a false alert. A `+` marks changes that are not on main.
+
+| drill | commit | seed | in time | p50, p99 s | `partial` | million probes a second | cores | withheld | judge |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| production | 23bebafe | 85001 | 260 | 3.8, 17.0 | 38%, and 11% `unobserved` | 26.6 | 15.5 | 1,078 | fail; late outcomes too |
+| | b205d66b+, with thinning | 85002 | 300 | 2.4, 5.6 | 4.3% | 42.6 | 17.6 | 108 | pass |
+| | **88889120**, the code of 0.3.0 | 85006 | 293 | 3.6, 11.3 | 84% | 27.2 | 17.3 | 683 | fail; an alert stayed open, and five gaps in the readings |
+| plain mirrors | 1fb1d778+, with longer shadows | 85003 | 299 | 3.1, 8.0 | 19% | 39.9 | 18.5 | 90 | fail |
+
+### 57fd56dd, in the simulator
+
+Four unused seeds, from 85001000, of each of 13 campaigns. No older commit ran them, and four runs were stopped unfinished. **3 of the other 48 said something false:** [KIND1](bugs/KIND1.md), which is mended, [BUN1](bugs/BUN1.md) and [STALL1](bugs/STALL1.md).
+None paged a sound switch, and nothing overdue read healthy. In `production`, 77 of 82 faults were in time. Small changes to deciding came after it.
+
 ### 50fe8fc3, against ebbdb235, at full size
 
 `larkfield-production`, alternately, on one virtual machine of 32 EPYC cores, with the faults moved to other pods in each pair. **Every run fails, and the new code is no better here:** it sends more probes, but has more `partial`, and 7 late pages against 1.

@@ -111,6 +111,17 @@ Each pair is one run of 7f78eea2 and one of 50fe8fc3, on that machine. The figur
 | no IP-in-IP, before | 0.34 (0.56) | 0.81 (0.84) | 2.10 (4.34) | 0.77 (2.15) | 3.8, 12.1 | 296 |
 | after | 0.33 (0.68) | 0.77 (1.20) | 1.93 (3.22) | 0.12 (0.68) | 3.0, 7.9 | 300 |
 
+## Version 0.3.0
+
+The probers compare every payload again, which costs them about a core. These are single runs of `larkfield-production`, with the mean seconds in each stage, and in brackets those of the slowest tenth.
+
+| commit; CPU-seconds withheld | to the first drop | to a suspect | to the proof | to the page | cores of the probers, analyzers and localizers | their threads that were queued for a core |
+| --- | --- | --- | --- | --- | --- | --- |
+| b205d66b; 108 | 0.26 (0.64) | 0.93 (1.36) | 1.12 (1.95) | 0.22 (0.68) | 7.4, 3.9, 4.9 | 7.6 |
+| 88889120; 683 | 0.40 (1.09) | 1.47 (2.63) | 1.66 (3.37) | 0.40 (1.34) | 6.0, 4.1, 5.7 | 13.3 |
+
+When CPU is short, the analyzers and localizers keep theirs and the probers lose it. Every stage then takes about half as long again.
+
 ## What stands in the way
 
 - **Evidence, for the time.** A typical fault drops its first probe in 0.1 s, and then needs 0.9 s to become a suspect and 1.0 s to be proved. Each of those steps waits for copies, which take up to 0.8 s here, and the slowest pages for steady loss had 18 to 27 marked drops where three must be listed.
