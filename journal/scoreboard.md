@@ -28,10 +28,24 @@ Under the tables, each failed check is named with the number of runs that it fai
 
 ## Scores
 
+### 28ec397a, against ebbdb235, at full size
+
+`larkfield-production`, alternately, on one virtual machine of 32 EPYC cores, with the faults moved to other pods in each pair. 28ec397a is 0.3.0 but for a change to policed mirrors, which this drill lacks.
+**Every run fails. The new code has far more `partial`,** since its `healthy` is stricter and needs about 43 million probes a second. It takes a core more. In each pair the run from which the host withheld less had the better p99, so neither code is shown to be quicker. None had a false alert.
+
+| commit | seed | in time, of 300 | p50, p99, worst s | `partial` | million probes a second | system cores | CPU-seconds withheld | it also failed for |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ebbdb235 | 85921 | 299 | 3.0, 8.8, 11.0 | 18% | 27.2 | 19.5 | 24 | an alert that stayed open |
+| 28ec397a | 85921 | 300 | 3.0, 5.9, 7.7 | 88% | 29.9 | 20.4 | 8 | |
+| ebbdb235 | 85922 | 300 | 2.9, 5.9, 8.1 | 8% | 29.1 | 19.4 | 3 | |
+| 28ec397a | 85922 | 290 | 3.9, 12.2, 18.5 | 90% | 24.6 | 19.7 | 336 | an alert that stayed open |
+| ebbdb235 | 85923 | 299 | 3.5, 8.2, 11.1 | 58% | 22.1 | 18.3 | 444 | |
+| 28ec397a | 85923 | 300 | 3.5, 7.3, 7.8 | 92% | 23.6 | 20.2 | 160 | |
+
 ### bfbd491c, against ebbdb235, at full size
 
 `larkfield-production`, alternately, on one virtual machine of 32 EPYC cores, with the faults moved to other pods in each pair. bfbd491c is 0.3.0 with [thinning](room-to-spare.md) and longer shadows for outages, which were then both taken out.
-**Every run fails, and the new code is behind in each pair.** The host withheld 1 to 10 cores, so no difference is sure. None had a false alert.
+**Every run fails, and the new code has more late pages in each pair.** The host withheld 1 to 10 cores, so no difference is sure. None had a false alert.
 
 | commit | seed | in time, of 300 | p50, p99 s | `partial` | million probes a second | system cores | CPU-seconds withheld | it also failed for |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
