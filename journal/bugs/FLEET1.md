@@ -15,3 +15,5 @@ In 12 simulations the page took over 10 s in 5.
 A page also comes at 19 losses in 30,000 probes, where the likelihood ratio waits for 21: see [false-alarms.md](../false-alarms.md#a-short-count). By the model that halves the late pages. The figures below are from before.
 
 **What is left.** The cap allows 38,000 probes in the promise's time, and they cannot tell 0.1% from 0.02% every time. On the drill's events 13 of 180 simulated pages were still late, 11 of them by under 4 s, so the drill fails about one run in 14. With one NIC, which has half of those probes, many more are.
+
+**With the short count** the drill still failed in one of three whole test runs, with a page after 10.06 s. That rule was made for this case alone, and its gain has not been measured.

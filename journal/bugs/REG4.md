@@ -29,3 +29,5 @@ Those probes are now left out. So is a link to a neighbour that loses far more, 
 
 **What is left.** Three or four losses are now and then out by a factor of 4 by chance. The alert's text and the console give such a rate only as its interval, but the API's `estimate` is still there.
 At full size 2% to 7% of events have so rough a rate, and about 1% of alerts never get a better one. A null there would break the readers of `ebbdb235`, and the check of rates would count each as wrong.
+
+**In the drill `underlay`,** in one of three whole test runs of 0.3.0, an alert that fired after 0.8 s gave 0.42% for 0.1%, which fails the drill. It was not traced, so it may have another cause.
