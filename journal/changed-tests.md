@@ -494,7 +494,7 @@ The long tests were run with each allowance noting when it was used. Those that 
 | `alert_evidence`, probes from the instant in which a record ends | as at c837807c. The simulator records one more slice, which is where those probes were |
 | `checks/either.py`, any queue in a warning | as at c837807c |
 | `checks/notices.py`, `last_hop_loss` at a faulty ToR's partner | as at c837807c |
-| `answers/draw.py`, full-size packets on the way up | due again, so `test_reassurance[2]` is [B-V2](bugs/B-V2.md)'s expected failure again, as at c837807c |
+| `answers/draw.py`, full-size packets on the way up | due again, so `test_reassurance[2]` is [B-V2](bugs/B-V2.md)'s expected failure again, as at c837807c. Three minutes later `4fbd989d` put the excuse back by mistake, and 0.3.0 was released with it. It was removed again after that release |
 | `test_sound_gear`, a spine that goes off | demands its page at both rates |
 | `test_ecn[4]`, and the fault that spreads in `test_on_some_seeds` | no longer expected failures |
 

@@ -34,4 +34,5 @@ It was not kept. Under policers, and with busy probers, it was not measured.
 **The false `healthy` is closed by a weaker statement.** The view claimed packets of 1,400 bytes above the ToRs, though it counted shrunken loopbacks there, and a full machine sheds the short zigzags.
 It now claims nothing of loss between switches that spares 1,180 bytes, the least that any counted loopback can have (`tests/localizer/test_healthy.py::test_the_view_claims_nothing_of_loss_that_spares_the_loopbacks_which_count_as_large`). The late page at a ToR remains.
 
-One test's fault took only packets of 1,490 bytes on their way up, which no probe meets and of which the view claims nothing. Its scenario no longer says that an alert is due.
+**A link that drops every packet of 1,490 bytes on its way up still reads healthy,** since no probe is so large there. `tests/lab/sim/test_reassurance.py` draws that fault, and its false statement is listed in `tests/known_failures/B-V2.txt`.
+The draw was excused from the check for a while. `2ab49b78` took the excuse out, and `4fbd989d`, which is about something else, put it back by mistake. A review of the weakened tests found that, and it is out again.

@@ -92,12 +92,7 @@ class _Troubles:
         """Adds a fault. Half of the faults are later taken out of service, wholly or in part."""
         chance, (upper, lower) = self._chance, self._chance.choice(self._links)
         link, switch = {"switch": upper, "peer": lower}, {"switch": upper}
-        full_size = link | {
-            "rate": 1,
-            "min_bytes": 1490,
-            "direction": "up",
-            "expect": "either",
-        }  # no probe is so large there
+        full_size = link | {"rate": 1, "min_bytes": 1490, "direction": "up"}
         place = chance.choice([link, link, switch, switch, {"switch": self._tor, "peer": self._hosts[0]}, full_size])
         self.events.append({"at": chance.uniform(0, 6), "kind": "loss", "rate": 0.02, **place})  # type: ignore[dict-item]
         if chance.random() < 0.5:
