@@ -33,6 +33,7 @@ from hopsight.api.readers.turns import (
     PAGES,
     PAST_ALERTS,
     PICTURES,
+    SWITCHES,
 )
 from hopsight.api.readers.unsent import UnsentLimit
 from hopsight.api.series import FabricSeries
@@ -254,7 +255,7 @@ async def coverage(node: Node, request: Request) -> CoverageReport:
     return picture.report()
 
 
-@router.get("/switches", response_model=list[SwitchCoverage], dependencies=PAGES.for_route)
+@router.get("/switches", response_model=list[SwitchCoverage], dependencies=SWITCHES.for_route)
 def switches(node: Node) -> Response:
     """Each switch's coverage, with its reason and floor."""
     return Response(node.tracker.confirmed_picture()[0].switches_json, media_type="application/json")

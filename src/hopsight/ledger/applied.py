@@ -96,8 +96,8 @@ def _write(etcd: Etcd, record: Applied, since: int) -> bool:
     if not (listed := etcd.read(get(key))[0]):
         return False
     unchanged = [unchanged_since(keys.APPLIED, since), holds(key, listed[0].value)]
-    writes = [put(key, listed[0].value), put(keys.APPLIED, codec.encode_model(record)), etcd.deadline()]
-    return bool(etcd.txn(unchanged, writes).succeeded)
+    writes = [put(key, listed[0].value), put(keys.APPLIED, codec.encode_model(record))]
+    return bool(etcd.once(unchanged, writes, etcd.deadline()).succeeded)
 
 
 def _descent(last: Applied | None, after: int, in_use: Sequence[int]) -> tuple[int, tuple[int, ...]]:

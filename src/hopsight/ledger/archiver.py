@@ -30,11 +30,11 @@ from hopsight.ledger.etcd.calls import (
     delete,
     get,
     get_under,
-    holds,
     holds_less_than,
     put,
     times_written,
 )
+from hopsight.ledger.rollback import GET_LIFE, Life
 from hopsight.ledger.room import Compactor
 from hopsight.ledger.topologies import TopologyArchiver
 
@@ -141,12 +141,10 @@ class Archiver:
     def archive_next(self) -> bool:
         """Finishes the file in hand, or makes the next one. False if there was nothing to do, or another did it."""
         self._index.found(self._api)
-        newest, recovered = self._etcd.read(get(keys.LAST_SEGMENT), get(keys.RECOVERED))
+        newest, *life = self._etcd.read(get(keys.LAST_SEGMENT), *GET_LIFE)
         order = self._backlog.order()
         adopted = self._index.prove()
-        unchanged = [as_read(keys.LAST_SEGMENT, newest), as_read(keys.ARCHIVE, [adopted])]
-        if recovered:  # the ledger may go back, and `order` be untrue. Its revisions are then used again
-            unchanged.append(holds(keys.RECOVERED, recovered[0].value))
+        unchanged = [as_read(keys.LAST_SEGMENT, newest), as_read(keys.ARCHIVE, [adopted]), *Life.of(*life).unchanged]
         segment = codec.from_json(Segment, newest[0].value) if newest else None
         if segment is None or segment.last <= order.trimmed:
             if not order.entries:

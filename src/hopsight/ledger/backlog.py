@@ -8,6 +8,7 @@ from itertools import takewhile, zip_longest
 from hopsight.base.records import Seal
 from hopsight.ledger import codec, keys
 from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable, Message, end_of, found, get, times_written
+from hopsight.ledger.rollback import GET_LIFE, Life
 
 # While much is being lost, a seal has hundreds of kilobytes. A read that is too long for one call fails every time.
 FIRST_SEALS, MOST_SEALS, FEWEST_SEALS, BYTES_PER_READ = 8, 64, 2, 1 << 20
@@ -25,11 +26,17 @@ class Order:
     trimmed: int = 0
     entries: tuple[bytes, ...] = ()
     revision: int = 0
-    recovery: bytes = b""  # the stores' last: see `rollback`
+    life: Life | None = None
 
     @property
     def last(self) -> int:
         return self.trimmed + len(self.entries)
+
+    def still_stands(self, trimmed: int, last_entry: Sequence[Message]) -> bool:
+        """Whether a ledger that is trimmed so far, and has that for the last of the entries, goes on from this order.
+        One that was restored may not, before anybody has noted the restore."""
+        is_kept = [entry.mod_revision for entry in last_entry] == [self.revision]
+        return trimmed >= self.last or (trimmed >= self.trimmed and is_kept)
 
     def batches_after(self, position: int, limit: int) -> list[int]:
         return [keys.number_in(entry) for entry in self.entries[position - self.trimmed :][:limit]]
@@ -49,19 +56,20 @@ class Backlog:
         known = self._order
         lowest = max(0, known.last - keys.HINT_SLACK)
         first_part = _with_hints(lowest, lowest + HINTS_PER_READ, min_mod_revision=known.revision + 1)
-        reply = self._etcd.txn((), [first_part, get(keys.SEAL_COUNTER), get(keys.TRIMMED), get(keys.RECOVERED)])
-        new, counter, floor, recovered = found(reply)
-        if (recovery := keys.value_held(recovered)) != known.recovery:
-            self._order = Order(recovery=recovery)
+        last_known = get(known.entries[-1] if known.entries else keys.NOTHING)
+        reply = self._etcd.txn((), [first_part, last_known, get(keys.SEAL_COUNTER), get(keys.TRIMMED), *GET_LIFE])
+        new, there, counter, floor, *marks = found(reply)
+        trimmed, life = keys.number_held(floor), Life.of(*marks)
+        if known.life and (life != known.life or not known.still_stands(trimmed, there)):
+            self._order = Order()
             return self.order()
-        trimmed = keys.number_held(floor)
         if max(trimmed, known.last) + len(new) < times_written(counter):
             start = max(lowest + HINTS_PER_READ, trimmed - keys.HINT_SLACK)
             new = [*new, *self._rest(start, times_written(counter), known.revision, reply.header.revision)]
         entries = known.entries[trimmed - known.trimmed :] + tuple(
             entry.key for entry in sorted(new, key=lambda entry: entry.mod_revision)
         )
-        order = Order(trimmed, entries, counter[0].mod_revision if counter else 0, recovery)
+        order = Order(trimmed, entries, counter[0].mod_revision if counter else 0, life)
         if order.last != times_written(counter):
             self._order = Order()  # an etcd that has no guards was restored: read it afresh next time
             raise LedgerUnavailable(f"the ledger counts {times_written(counter)} seals, but lists {order.last}")

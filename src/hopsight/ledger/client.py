@@ -53,7 +53,7 @@ from hopsight.ledger.owners import write_as
 from hopsight.ledger.remembered import Memory, MemoryWrites, memory_name, read_memories
 from hopsight.ledger.repairs import delays, verifications
 from hopsight.ledger.repairs.uncounted import Uncounted
-from hopsight.ledger.rollback import Rollbacks, in_generation
+from hopsight.ledger.rollback import GET_LIFE, Life, Rollbacks, in_generation
 from hopsight.ledger.room import Room, measure_room
 
 __all__ = ["Ledger", "LedgerUnavailable", "Overtaken"]
@@ -78,7 +78,8 @@ class _Latest:
 
     events: dict[str, AlertEvent] = field(default_factory=dict)
     position: int = 0
-    recovery: bytes | None = None  # the stores' last: see `rollback`
+    life: Life | None = None
+    last: bytes = b""  # the event at that position, as it is stored
 
 
 class Ledger:
@@ -274,17 +275,20 @@ class Ledger:
     def latest_alerts(self) -> dict[str, AlertEvent]:
         """The last event of each switch. Only what is new is read, unless the ledger may have gone back."""
         known = self._latest
-        new, counter, recovered = self.etcd.read(
-            _events_after(known.position, ALERTS_PER_READ), get(keys.ALERT_COUNTER), get(keys.RECOVERED)
+        there, new, counter, *life = self.etcd.read(
+            get(keys.numbered(keys.ALERT, known.position)),
+            _events_after(known.position, ALERTS_PER_READ),
+            get(keys.ALERT_COUNTER),
+            *GET_LIFE,
         )
-        if (known.position + len(new), known.recovery) != (times_written(counter), keys.value_held(recovered)):
+        is_replaced = any(stored.value != known.last for stored in there)  # by a restore that nobody has noted yet
+        if is_replaced or (known.position + len(new), known.life) != (times_written(counter), Life.of(*life)):
             known = _Latest()
-            new, counter, recovered = self.etcd.read(
-                get_under(keys.LATEST_ALERT), get(keys.ALERT_COUNTER), get(keys.RECOVERED)
-            )
+            new, counter, *life = self.etcd.read(get_under(keys.LATEST_ALERT), get(keys.ALERT_COUNTER), *GET_LIFE)
+        last = max(new, key=lambda stored: stored.mod_revision).value if new else known.last
         events = known.events | {event.switch: event for event in (codec.decode_alert(kv.value) for kv in new)}
         self._last_alert_position = times_written(counter)
-        self._latest = _Latest(events, times_written(counter), keys.value_held(recovered))
+        self._latest = _Latest(events, times_written(counter), Life.of(*life), last)
         return dict(events)
 
     def start_maintenance(self, work: Maintenance, as_of: int | None = None) -> Maintenance:
@@ -327,9 +331,8 @@ class Ledger:
         as_of = self.revision() if as_of is None else as_of
         untouched = unchanged_since(changed, self.revision_at(as_of))
         result = get(keys.named(keys.MAINTENANCE, switch))
-        reply = self.etcd.txn([untouched], [change, put(changed), deadline, result], [result])
-        is_done = reply.succeeded or any(stored.value == change.request_put.value for stored in found(reply)[-1])
-        if as_of == UNDATED and not is_done:
+        reply = self.etcd.once([untouched], [change, put(changed), result], deadline, [result])
+        if as_of == UNDATED and not reply.succeeded:
             raise Overtaken(f"the maintenance of {switch} has been changed before")
         return self._in_force(found(reply)[-1])
 

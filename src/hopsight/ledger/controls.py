@@ -117,7 +117,7 @@ class ControlStore:
                 writes = [] if is_overtaken else [put(_repeat_key(change), codec.encode_model(ranked))]
             else:
                 after, writes = _writing(known.controls, [ranked])
-            if self._etcd.txn(_all_known(known), [*writes, deadline]).succeeded:
+            if self._etcd.once(_all_known(known), writes, deadline).succeeded:
                 self.read()  # so that this node has it on its disk before it confirms
                 return after
 

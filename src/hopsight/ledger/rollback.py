@@ -12,6 +12,7 @@ import secrets
 import time
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import structlog
 
@@ -39,8 +40,28 @@ from hopsight.ledger.reached import Reached
 ID_SPREAD = 1_000_000  # if the clock is behind the last generation, chance keeps two that follow it apart
 FOUNDED_ANEW = "the stores have lost all confirmed writes: their ledger was founded anew"
 UNNOTED_RESTORE = "etcd has lost confirmed writes: it was restored or emptied, and `note-restore` was not run"
+GET_LIFE = get(keys.RECOVERED), get(keys.GENERATION)
 
 log = structlog.get_logger()
+
+
+class Life(NamedTuple):
+    """A stretch in which the ledger is not known to have gone back. What was read in one is not to be used in another,
+    where its positions and revisions may mean something else."""
+
+    recovery: bytes  # the stores' last. An etcd of the operator's own has none
+    generation: bytes
+
+    @classmethod
+    def of(cls, recovered: Sequence[Message], generation: Sequence[Message]) -> "Life":
+        """From the answers to GET_LIFE."""
+        return cls(keys.value_held(recovered), keys.value_held(generation))
+
+    @property
+    def unchanged(self) -> list[Message]:
+        """The conditions for a write that was decided on what was read in it."""
+        named = zip((keys.RECOVERED, keys.GENERATION), self, strict=True)
+        return [holds(key, value) if value else written(key, 0) for key, value in named]
 
 
 def note_recovery(etcd: Etcd, occasion: str) -> None:

@@ -67,5 +67,6 @@ QUESTIONS = Queue(1, gives_way=True, share=0.35)  # about a drain, an alert's se
 OUTSIDE = Queue(2)  # which wait for the operator's Prometheus
 QUERIES = Queue(2)  # in SQL, each a process
 SPANS = Queue(1, gives_way=True, share=0.35)  # of the timeline
-PAGES = Queue(2, gives_way=True)  # of outcomes, or of every switch: making one takes up to some 100 MB
+SWITCHES = Queue(2, gives_way=True)  # the list of them all, which is mostly made already
+PAGES = Queue(2, gives_way=True)  # of outcomes: making one takes up to some 100 MB
 NEWEST_PAGES = Queue(2, gives_way=True)  # of outcomes that have a deadline, so they wait for no reader of the history

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import queue
+import secrets
 import threading
 import time
 import zlib
@@ -221,6 +222,24 @@ class Etcd:
         del reply.responses[-len(also) :]
         with self._seeing:
             self.seen[generation] = max(self.seen.get(generation, 0), reply.header.revision)
+        return reply
+
+    def once(
+        self, when: Sequence[Message], then: Sequence[Message], deadline: Message, otherwise: Sequence[Message] = ()
+    ) -> Message:
+        """Runs a transaction as `txn` does, by that `deadline`. It has `succeeded` also if an earlier try of it did,
+        whose answer came late or never. The responses are then those of `otherwise`.
+
+        The write leaves a receipt, which goes with the deadline's lease. From then on etcd refuses either branch, so a
+        missing receipt proves that the write was not made.
+        """
+        receipt = b"%b/%b" % (LEASED_KEY, secrets.token_hex(8).encode())
+        leave = rpc.RequestOp(request_put=rpc.PutRequest(key=receipt, lease=deadline.request_put.lease))
+        reply = self.txn(
+            [*when, written(receipt, 0)], [*then, leave, get(receipt)], [*otherwise, deadline, get(receipt)]
+        )
+        reply.succeeded = bool(found(reply)[-1])
+        del reply.responses[-2:]
         return reply
 
     def _sound_reply(self, request: Message) -> Message:

@@ -108,9 +108,9 @@ class LabelStore:
             records = _checked(label.name, _records_for(label, stored, changes))
             if stored and (codec.decode_model(Label, stored[0].value).imported_in or revision) > since:
                 break
-            puts = [*(put(*record) for record in records.items()), _new_stamp(), self._etcd.deadline()]
+            puts = [*(put(*record) for record in records.items()), _new_stamp()]
             unchanged = as_read(keys.LABEL_IMPORT, stored_import), as_read(keys.named(keys.LABEL, label.name), stored)
-            if self._etcd.txn(unchanged, puts).succeeded:
+            if self._etcd.once(unchanged, puts, self._etcd.deadline()).succeeded:
                 return True
         standing = self.read().get(label.name)
         return since > 0 and label.hosts == (standing.hosts if standing else ())  # undated, it is no repeat

@@ -27,11 +27,11 @@ def under_way(etcd: Etcd) -> tuple[list[Verification], int]:
 
 
 def begin(etcd: Etcd, asked: Verification, revision: int) -> bool:
-    """Asks for a verification; False if any has begun after that revision, perhaps by this very call."""
+    """Asks for a verification; False if any has begun after that revision."""
     alone = unchanged_since(keys.VERIFYING, revision)
     alone.range_end = end_of(keys.VERIFYING)
-    writes = [put(keys.named(keys.VERIFYING, asked.id), codec.encode_model(asked)), etcd.deadline()]
-    return bool(etcd.txn([alone, written(keys.named(keys.VERIFIED, asked.id), 0)], writes).succeeded)
+    writes = [put(keys.named(keys.VERIFYING, asked.id), codec.encode_model(asked))]
+    return bool(etcd.once([alone, written(keys.named(keys.VERIFIED, asked.id), 0)], writes, etcd.deadline()).succeeded)
 
 
 def exchange(etcd: Etcd, sender: str, counts: Mapping[str, np.ndarray]) -> list[Verification]:

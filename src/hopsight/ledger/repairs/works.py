@@ -60,15 +60,14 @@ def read_works(etcd: Etcd, now: float, since: int | None = None) -> Works:
 
 
 def change_works(etcd: Etcd, read: Works, deadline: Message, started: Sequence[Work], ended: Collection[Place]) -> bool:
-    """Starts and ends maintenance, all or nothing. False if any maintenance has changed since it was `read`, perhaps by
-    this very call."""
+    """Starts and ends maintenance, all or nothing. False if any maintenance has changed since it was `read`."""
     writes = {(work.switch, work.peer): put(_key(work.switch, work.peer), codec.to_json(work)) for work in started}
     writes |= {place: delete(_key(*place)) for place in ended}
     operations = [*writes.values(), *(put(keys.named(keys.MAINTENANCE_CHANGED, _name(*place))) for place in writes)]
     ends = noting_ends(etcd, (read.in_force[it] for it in ended if it in read.in_force), read.alert_events)
     untouched = unchanged_since(keys.MAINTENANCE_CHANGED, read.revision)
     untouched.range_end = end_of(keys.MAINTENANCE_CHANGED)
-    if not etcd.txn([untouched], [*_nested([*operations, *ends[:MOST_PARTS]]), deadline]).succeeded:
+    if not etcd.once([untouched], _nested([*operations, *ends[:MOST_PARTS]]), deadline).succeeded:
         return False
     # No more fit into one request. Without its record, a link's alert only pages sooner.
     for start in range(MOST_PARTS, len(ends), MOST_PARTS):
