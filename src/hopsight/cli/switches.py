@@ -20,7 +20,8 @@ from hopsight.topology.systems import System
 
 if TYPE_CHECKING:
     from hopsight.topology.schema import Switch, TopologyFile
-    from hopsight.topology.switch_setup import Printout
+    from hopsight.topology.sonic_config import ConfigDb
+    from hopsight.topology.switch_setup import Printout, SwitchSetup
 
 app = typer.Typer()
 
@@ -32,7 +33,7 @@ class _Printer:
     described: "TopologyFile"
     probing: Probing
     analyzers: str
-    usual_system: System
+    usual_system: System | None
     classes: dict[int, int]
     qos_map: str
     running: Path | None
@@ -57,7 +58,26 @@ class _Printer:
         return next(filter(None, map(self._by_hostname.get, _forms_of(hostname))), [])
 
     def system_of(self, switch: "Switch") -> System:
-        return switch.os or self.usual_system
+        """The system that names its files. The platform in a SONiC switch's configuration then chooses the make."""
+        return switch.os or self.usual_system or "sonic"
+
+    def _sonic_printout(
+        self, switch: "Switch", setup: "SwitchSetup", database: "ConfigDb | None", warnings: list[str]
+    ) -> "Printout":
+        """An undo is the same for every make, and is never refused: it is what mends a switch after a wrong load."""
+        from hopsight.topology import sonic, sonic_platforms
+
+        platform, given = database.platform if database else "", switch.os or self.usual_system
+        system = sonic_platforms.system_for(platform, None if self.only_undo and platform else given)
+        if setup.limit and not (self.only_undo or sonic_platforms.can_police_mirrors(platform)):
+            raise BadInput(
+                f"switches.{switch.name}.mirror.limit: its platform is {platform}, whose Jericho chip takes no policer"
+                " on a mirror, and SONiC restarts if it is given one. Take the limit out"
+            )
+        if not (database or given or self.only_undo):
+            warnings.append("Without `os` or --running the set-up is for Broadcom, and can restart another make.")
+        chips = {"sonic-spectrum": sonic.SPECTRUM_CHIP, "sonic-tofino": sonic.TOFINO_CHIP}
+        return sonic.Sonic(setup, chips.get(system, sonic.ANY_CHIP), self.qos_map, database).printout()
 
     def printout(self, switch: "Switch") -> "Printout":
         from hopsight.topology import eos, sonic
@@ -78,9 +98,7 @@ class _Printer:
         ports = bound_ports(switch, eos.DIALECT if is_eos else sonic.DIALECT, running, warnings)
         own = self.described.model_copy(update={"probers": self._probers_through[switch.name]})
         setup = setup_of(switch, ports, own, self.analyzers, self.probing.marks, self.classes)
-        chips = {"sonic-spectrum": sonic.SPECTRUM_CHIP, "sonic-tofino": sonic.TOFINO_CHIP}
-        chip = chips.get(system, sonic.ANY_CHIP)
-        found = eos.printout(setup, file) if is_eos else sonic.Sonic(setup, chip, self.qos_map, database).printout()
+        found = eos.printout(setup, file) if is_eos else self._sonic_printout(switch, setup, database, warnings)
         if found.needs_undo and not self.only_undo:
             raise BadInput(f"{found.needs_undo}. Run what --undo prints, and save its configuration again")
         present = running.default_classes | running.traffic_classes if running else {}
@@ -99,8 +117,13 @@ def mirror_config(
     every: Annotated[bool, typer.Option("--all", help="Every switch that has a mirror. It needs --out.")] = False,
     out: Annotated[Path | None, typer.Option(help="A folder for each switch's files, with their undo.")] = None,
     system: Annotated[
-        System, typer.Option("--os", help="For switches that have no `os`. sonic-spectrum is for NVIDIA's chips.")
-    ] = "sonic",
+        System | None,
+        typer.Option(
+            "--os",
+            help="For switches that have no `os`. sonic-spectrum is for NVIDIA's chips.",
+            show_default="SONiC, on the platform that --running names",
+        ),
+    ] = None,
     running: Annotated[
         Path | None,
         typer.Option(help="Its present configuration, to fit in with; or a folder of SWITCH.json, or of SWITCH.cfg."),

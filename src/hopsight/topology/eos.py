@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 from itertools import takewhile
 from pathlib import Path
 
-from hopsight.topology.dual_stack import family_of
+from hopsight.topology.dual_stack import FAMILIES, family_of
 from hopsight.topology.eos_config import KEYWORDS, NAMES, PORT, RunningConfig, guard_of
 from hopsight.topology.port_names import eos_name
 from hopsight.topology.switch_setup import COPY_DSCP, COPY_TTL, UNTESTED, Dialect, Printout, SwitchSetup
@@ -20,15 +20,29 @@ FIRST_REMARK = 1_000_000  # in the mirror's ACL, after its rules
 def printout(setup: SwitchSetup, running: Path | None) -> Printout:
     """An EOS switch's files. A source of a session has one ACL, so each family has a session of its own. The first one
     moves the marks."""
-    parts = list[Printout]()
-    for family in sorted({*map(family_of, setup.probers)}):
+    parts, probed = list[Printout](), sorted({*map(family_of, setup.probers)})
+    for family in probed:
         probers = [prober for prober in setup.probers if family_of(prober) == family]
         own = replace(setup, probers=probers, matches=[match for match in setup.matches if match[2] in probers])
         own = replace(own, traffic_classes={}) if parts else own
         parts.append(Eos(own, RunningConfig.read(running, family) if running else None, family).printout())
-    config, undo = "\n".join(part.config for part in parts), "\n".join(part.undo for part in parts)
+    parts += [_leftovers(setup, running, family) for family in FAMILIES if family not in probed]
+    config, undo = (
+        "\n".join(filter(None, texts)) for texts in zip(*((it.config, it.undo) for it in parts), strict=True)
+    )
     warnings = [*dict.fromkeys(warning for part in parts for warning in part.warnings)]
     return Printout(config, undo, None, warnings, next(filter(None, (part.needs_undo for part in parts)), None))
+
+
+def _leftovers(setup: SwitchSetup, running: Path | None, family: int) -> Printout:
+    """The undo of what an earlier load may have left for a family that is no longer probed. It comes last, since the
+    remarks of that family's ACL may be all that knows the marks' first traffic classes."""
+    present = RunningConfig.read(running, family) if running else None
+    if present and not present.has_ours:
+        return Printout("", "", None, [])
+    undo = Eos(replace(setup, probers=[], ends={}, matches=[], traffic_classes={}), present, family).undo()
+    why = f"it has the set-up {NAMES[family]}, and no prober has an IPv{family} address any more" if present else None
+    return Printout("", "\n".join(undo), None, [], why)
 
 
 @dataclass(frozen=True)
@@ -40,7 +54,7 @@ class Eos:
     family: int
 
     def printout(self) -> Printout:
-        return Printout("\n".join(self._commands()), "\n".join(self._undo()), None, self._warnings(), self._needs_undo)
+        return Printout("\n".join(self._commands()), "\n".join(self.undo()), None, self._warnings(), self._needs_undo)
 
     @property
     def _needs_undo(self) -> str | None:
@@ -141,7 +155,7 @@ class Eos:
             lines.append(f"no ip decap-group {name}")
         return lines + [f"qos map dscp {mark} to traffic-class {tc}" for mark, tc in setup.traffic_classes.items()]
 
-    def _undo(self) -> list[str]:
+    def undo(self) -> list[str]:
         """The commands that undo the set-up. The session goes before its filter, and decapsulation before its guard."""
         ip, name, guard = KEYWORDS[self.family], NAMES[self.family], guard_of(self.family)
         lines = [f"! Undoes: {UNTESTED}", f"no monitor session {name}", f"no {ip} access-list {name}"]

@@ -32,6 +32,7 @@ class RunningConfig:
     access_lists: dict[str, dict[int, str]]  # each one's rules, in the order of their numbers
     our_tunnel: tuple[str, ...] | None  # from where and to where an earlier load sends the copies
     family: int = 4  # of those ACLs and that session
+    has_ours: bool = False  # whether an earlier load left anything for that family
 
     @classmethod
     def read(cls, path: Path, family: int = 4) -> "RunningConfig":
@@ -75,7 +76,9 @@ class RunningConfig:
         session = re.search(
             rf"^monitor session {NAMES[family]} destination .*source (\S+) destination (\S+)", text, re.MULTILINE
         )
-        return cls(running, interfaces, lists, session.groups() if session else None, family)
+        headings = "|".join(("monitor session", "ip decap-group", f"{KEYWORDS[family]} access-list"))
+        ours = re.search(rf"^({headings}) ({NAMES[family]}|{guard_of(family)})(\s|$)", text, re.MULTILINE)
+        return cls(running, interfaces, lists, session.groups() if session else None, family, bool(ours))
 
     def _filters_on(self, interface: str) -> list[str]:
         return _values(self.interfaces[interface], FILTER.format(KEYWORDS[self.family]))

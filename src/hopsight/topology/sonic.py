@@ -232,7 +232,7 @@ class Sonic:
         later = _in_database("keys", f"ACL_RULE|*|{PREFIX}_*")
         lines += ["# Those of later loads.", f'{later} | while read -r key; do {_in_database("del")} "$key"; done']
         own = [f"{PREFIX}_INGRESS", f"{PREFIX}_EGRESS"]
-        own += [f"{table}_V6" for table in own if any(rule.startswith(f"{table}_V6|") for rule in rules)]
+        own += [f"{table}_V6" for table in own]
         lines += [_in_database("del", f"{kind}|{table}") for table in own for kind in ("ACL_TABLE", "ACL_TABLE_TYPE")]
         for table, ports in self._widened.items():
             notice = f"{table} ends with our ports, as release 0.2.0 added them. It keeps only {', '.join(ports)}"

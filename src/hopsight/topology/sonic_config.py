@@ -69,6 +69,10 @@ class ConfigDb(BaseModel):
     def metadata(self) -> dict[str, Any]:
         return self.DEVICE_METADATA.get("localhost", {})
 
+    @property
+    def platform(self) -> str:
+        return str(self.metadata.get("platform", "")).lower()
+
     def running(self, qos_map: str) -> Running:
         return Running(
             ports={*self.PORT, *self.PORTCHANNEL},
