@@ -22,6 +22,14 @@ class DualStack(str):
         return both
 
 
+class Unpaired(list[str]):
+    """A host's IPv4 addresses, from a plain list whose IPv6 addresses cannot be paired with them."""
+
+    def __init__(self, ipv4: Iterable[str] = (), ipv6: Iterable[str] = ()) -> None:
+        super().__init__(ipv4)
+        self.ipv6 = [*ipv6]
+
+
 def ipv6_of(address: str) -> str | None:
     return address.ipv6 if isinstance(address, DualStack) else address if ":" in address else None
 
@@ -71,7 +79,7 @@ def one_address(given: str | list[str]) -> str:
 
 def nic_addresses(given: str | list[str | list[str]]) -> list[str]:
     """A host's addresses, one for each NIC. A NIC with both families is a list of its own. A plain list with both has a
-    NIC for each IPv4 address, and its IPv6 addresses are theirs in the same order; or are passed over, if it is not
+    NIC for each IPv4 address, and its IPv6 addresses are theirs in the same order; or are `Unpaired`, if it is not
     plain whose they are."""
     if isinstance(given, str):
         return [one_address(given)]
@@ -83,7 +91,7 @@ def nic_addresses(given: str | list[str | list[str]]) -> list[str]:
     ipv4, ipv6 = _by_family(plain)
     if ipv4 and (len(ipv4) == len(ipv6) or (len(ipv4) == 1 and ipv6)):
         return [*map(DualStack, ipv4, ipv6)]
-    return ipv4 or ipv6
+    return Unpaired(ipv4, ipv6) if ipv4 and ipv6 else ipv4 or ipv6
 
 
 def as_written(address: str) -> str | list[str]:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from hopsight.base.inputs import BadInput
-from hopsight.topology.dual_stack import family_of, in_family, one_address
+from hopsight.topology.dual_stack import FAMILIES, family_of, in_family, one_address
 from hopsight.topology.rules import levels_of
 from hopsight.topology.schema import Mirror, Switch, TopologyFile
 from hopsight.topology.systems import system_of
@@ -15,6 +15,7 @@ from hopsight.topology.watchable import some
 PROBER_TAG, EXCLUDE_TAG, NO_MIRROR_TAG = "hopsight-prober", "hopsight-exclude", "hopsight-no-mirror"
 USUAL_LOOPBACKS = re.compile(r"loopback ?0|lo0?|lo0\.0|system0(\.0)?", re.IGNORECASE)
 FLOATING_ROLES = {"anycast", "vip", "vrrp", "hsrp", "glbp", "carp"}  # such an address may be answered by another device
+ADDRESSES_IN_USE = "active", "dhcp", "slaac"  # NetBox's statuses
 
 Row = dict[str, Any]
 
@@ -60,7 +61,10 @@ class Inventory:
         self._loopbacks: dict[int, str] = {}  # by device
         self._interface_of = {row["id"]: row["assigned_object"] for row in addresses}  # by address
         primary = {row.get("id") for device in devices for row in self._primaries(device)}
-        self._with_primary = {row["assigned_object"]["id"] for row in addresses if row["id"] in primary}
+        self._with_primary = {
+            (row["assigned_object"]["id"], family_of(row["address"])) for row in addresses if row["id"] in primary
+        }
+        self._pods = self._pod_names([device for device in self._devices.values() if device["id"] in switches])
         self._floating = {row["id"] for row in addresses if (row.get("role") or {}).get("value") in FLOATING_ROLES}
         own = (row for row in addresses if row["id"] not in self._floating and not _is_link_local(row))
         for row in sorted(own, key=lambda row: (row["id"] in primary, -row["id"])):
@@ -131,6 +135,22 @@ class Inventory:
             else:
                 named[number] = device
         return named
+
+    def _pod_names(self, switches: list[Row]) -> dict[int, str]:
+        """Each switch's pod. NetBox allows one name to locations of different sites, or below different parents."""
+        places = {
+            device["id"]: (location["name"], device["site"], location.get("id"))
+            for device in switches
+            if (location := device["location"])
+        }
+        names = {}
+        for place in (distinct := sorted(set(places.values()), key=str)):
+            name, site, number = place
+            sites = [other[1] for other in distinct if other[0] == name]
+            names[place] = f"{name} ({site if sites.count(site) == 1 else f'location {number}'})" if sites[1:] else name
+            if sites[1:]:
+                self.notes.append(f"renamed: the pod {names[place]}: another location has its name")
+        return {device: names[place] for device, place in places.items()}
 
     def _add_cable(self, near: Row, end: Row) -> None:
         far = self._interfaces.get(end["id"])
@@ -210,7 +230,9 @@ class Inventory:
             if far["device"]["id"] in switches:
                 bundles[(near["lag"] or near)["id"]].append((near, far))
         addresses = {interface: self._address_on(interface) for interface in bundles}
-        routed = None if any(addresses.values()) else self._loopbacks.get(host["id"])  # as with unnumbered BGP
+        loopback = self._loopbacks.get(host["id"], "")
+        lacking = [it for it in FAMILIES if not any(own and in_family(own, it) for own in addresses.values())]
+        routed = None if any(addresses.values()) else loopback  # as with unnumbered BGP
         for interface, members in bundles.items():
             first = members[0][0]
             where = f"left out: {host['name']} {(first['lag'] or first)['name']}"
@@ -219,7 +241,18 @@ class Inventory:
             else:
                 by_switch = {far["device"]["id"]: near["id"] for near, far in reversed(members)}
                 found |= dict.fromkeys(by_switch.values(), address)
+        if found and not routed:
+            self._tell_of_lacking(host, lacking)
         return found
+
+    def _tell_of_lacking(self, host: Row, families: list[int]) -> None:
+        """Notes the host's own addresses in the families in which none of its ports is probed."""
+        primaries = [row["address"].partition("/")[0] for row in self._primaries(host) if row.get("address")]
+        for family in families:
+            own = [in_family(it, family) for it in (self._loopbacks.get(host["id"]), *primaries) if it]
+            if address := next(filter(None, own), None):
+                why = f"it is on no cabled port, or its status is none of {', '.join(ADDRESSES_IN_USE)}"
+                self.notes.append(f"left out: {host['name']}'s address {address}: {why}")
 
     def _address_on(self, interface: int) -> str:
         """The address on an interface or on the VLANs and bridges that it carries: the primary, or else the nearest."""
@@ -227,12 +260,16 @@ class Inventory:
         for each in carried:  # which grows
             carried += sorted(set(self._carried.get(each, ())).difference(carried))
         having = [each for each in carried if each in self._addresses and each not in self._management]
-        found = [self._addresses[each] for each in self._with_primary.intersection(having) or having]
-        if len(found) > 1:
-            self.notes.append(
-                f"guessed: {found[0]} is probed, and not {some(found[1:])} on the same port: none is primary"
-            )
-        return found[0] if found else ""
+        chosen = []
+        for family in FAMILIES:
+            own = {each: address for each in having if (address := in_family(self._addresses[each], family))}
+            found = [own[each] for each in own if (each, family) in self._with_primary] or [*own.values()]
+            if len(found) > 1:
+                self.notes.append(
+                    f"guessed: {found[0]} is probed, and not {some(found[1:])} on the same port: none is primary"
+                )
+            chosen += found[:1]
+        return one_address(chosen) if chosen else ""
 
     def _switch(self, device: Row, cables: list[tuple[Row, Row]]) -> Switch:
         mirror = None if _has_tag(device, NO_MIRROR_TAG) else self._selection.mirror
@@ -249,7 +286,7 @@ class Inventory:
             address=self._own_address(device),
             mac=macs[0] if macs else "",
             tier=device["role"]["slug"],
-            pod=(device["location"] or {}).get("name", ""),
+            pod=self._pods.get(device["id"], ""),
             mirror=mirror,
             ports=[self._name(far) for _, far in cables],
             interfaces=[near["name"] for near, _ in cables],

@@ -8,7 +8,7 @@ import pynetbox
 import requests
 
 from hopsight.base.inputs import BadInput
-from hopsight.topology.inventory import Inventory, Row, Selection, ids_of
+from hopsight.topology.inventory import ADDRESSES_IN_USE, Inventory, Row, Selection, ids_of
 from hopsight.topology.rules import mistakes_in
 from hopsight.topology.schema import TopologyFile
 
@@ -55,6 +55,17 @@ def _rows(endpoint: Any, fields: str, **filters: object) -> list[Row]:
         found += more
 
 
+def _devices(api: Any, sites: list[str]) -> list[Row]:
+    """The active devices in order of ID, each with the slug of its `site`."""
+    fields = "id,name,role,platform,location,primary_ip4,primary_ip6,tags"
+    found = {
+        row["id"]: row | {"site": site}
+        for site in sites
+        for row in _rows(api.dcim.devices, fields, site=site, status="active")
+    }
+    return [found[number] for number in sorted(found)]
+
+
 def by_tenant(url: str, token: str, sites: list[str], without_too: bool = False) -> dict[str, list[str]]:
     """The names of the active devices, by the slug of their tenant. It is empty for those without one."""
     found: dict[str, list[str]] = {}
@@ -69,12 +80,7 @@ def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyF
     """The site's topology, and what was left out or guessed. The BadInput has a line for each thing to mend in
     NetBox."""
     with _asking(url, token) as api:
-        devices = _rows(
-            api.dcim.devices,
-            "id,name,role,platform,location,primary_ip4,primary_ip6,tags",
-            site=selection.sites,
-            status="active",
-        )
+        devices = _devices(api, selection.sites)
         interfaces = _rows(
             api.dcim.interfaces,
             f"id,name,device,lag,bridge,mac_address,{CABLE_FIELDS}",
@@ -87,7 +93,7 @@ def import_netbox(url: str, token: str, selection: Selection) -> tuple[TopologyF
             api.ipam.ip_addresses,
             "id,address,role,assigned_object",
             **({} if selection.families[1:] else {"family": selection.families[0]}),
-            status=["active", "dhcp"],
+            status=[*ADDRESSES_IN_USE],
             assigned_object_type="dcim.interface",
         )
         # This filter also finds the devices of a role's child roles.

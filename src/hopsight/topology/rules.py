@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterator, Set
 from itertools import chain, cycle
 
 from hopsight.base.mistakes import Mistake, Place, did_you_mean
-from hopsight.topology.dual_stack import families_in, ipv6_of, is_of_one_machine, out_of_reach
+from hopsight.topology.dual_stack import Unpaired, families_in, ipv6_of, is_of_one_machine, out_of_reach
 from hopsight.topology.schema import Switch, TopologyFile
 
 MOST_CHIPS = 64
@@ -174,6 +174,11 @@ def _addresses(described: TopologyFile) -> Iterator[Mistake]:
     elif nics and nics <= out_of_reach(described.probers, described.hosts, {}):
         problem = f"they have only IPv{min(families)}, and no host has that"
         yield Mistake(("probers",), problem, "Give each prober an address in the hosts' family")
+    for host, own in described.hosts.items() if 6 in families else ():
+        if isinstance(own, Unpaired):
+            problem = f"has {len(own)} IPv4 addresses and {len(own.ipv6)} in IPv6, so it is not plain whose those are"
+            cure = f'Give each NIC a list of its own, as in [[{own[0]}, "{own.ipv6[0]}"], [{own[1]}]]'
+            yield Mistake(("hosts", host), problem, cure)
 
 
 def _is_address(family: int, text: str) -> bool:
@@ -289,10 +294,16 @@ def _reach(described: TopologyFile, level: dict[str, int], racks: set[str], bare
         for peer in level.keys() & switch.ports:
             upper, lower = sorted((switch.name, peer), key=level.__getitem__)
             below[upper] |= {lower} if level[lower] > level[upper] else set()
-    for name, layer in tops.items():
-        for _ in range(lowest):
-            layer = set().union(*map(below.__getitem__, layer))
-        if not tops[name] or not (missed := racks - layer - tops[name]):
+    under = {name: _all_below(layer, below) for name, layer in tops.items()}
+    for name, own in under.items():
+        if not own or not (missed := racks - own):
+            continue
+        others = set().union(*(theirs for theirs in under.values() if racks.isdisjoint(own & theirs)))
+        if own & racks and others & racks and (joining := own & others):
+            first = min(joining, key=lambda switch: (level[switch], switch))
+            problem = f"{first} joins its fabric to another prober's, and a switch can belong to only one"
+            cure = f"Leave {', '.join(sorted(joining))} out of the file, with the ports that lead there"
+            yield Mistake(("probers", name), problem, cure)
             continue
         alone = described.model_copy(update={"probers": {name: ""}})
         if unreached := missed - levels_of(alone).keys():
@@ -301,3 +312,11 @@ def _reach(described: TopologyFile, level: dict[str, int], racks: set[str], bare
         else:
             problem = f"it is farther from {min(missed)} than another prober is"
             yield Mistake(("probers", name), problem, "Put all probers at one tier, and in racks of one depth")
+
+
+def _all_below(tops: set[str], below: dict[str, set[str]]) -> set[str]:
+    """Those switches, and all that lie further down from them."""
+    found, layer = set[str](), tops
+    while layer:
+        found, layer = found | layer, set().union(*map(below.__getitem__, layer))
+    return found
