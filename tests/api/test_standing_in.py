@@ -20,6 +20,7 @@ from hopsight.cluster.stand_in import Answer, Asked, LedgerOrStandIn
 from hopsight.ledger import keys, lent
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.etcd.calls import delete_under
+from hopsight.ledger.repairs.known_works import KnownWorks
 from hopsight.notify.alertmanager import AlertmanagerNotifier
 from hopsight.stand_in.stand_in import StandIn
 from hopsight.status.tracker import LastRead
@@ -33,6 +34,8 @@ class Node:
     def __init__(self, folder, name: str = "api-0", ledger=None) -> None:
         read = LastRead(time.monotonic(), "stamp", has_room=True)
         self.tracker = SimpleNamespace(last_before_outage=read, has_ledger=False, alerts=AlertState())
+        ledger = ledger or SimpleNamespace(known_works=KnownWorks())
+        self.works = ledger.known_works
         self.stand_in = StandIn(SimpleNamespace(apis={"api-0": 0}, state_dir=folder), name, ledger, self.tracker)
 
     def ask(self, **asked: object) -> bool | None:

@@ -8,13 +8,17 @@ from contextlib import suppress
 import pytest
 
 from hopsight.api.client import Client, Refused
+from hopsight.api.repair.client import RepairClient
 from hopsight.base.config import load_config
 from hopsight.base.records import AlertEvent, batch_id
 from hopsight.cluster.stand_in import LedgerOrStandIn
+from hopsight.ledger import keys
 from hopsight.ledger.client import LedgerUnavailable
+from hopsight.ledger.etcd.calls import get
 from hopsight.ledger.rollback import note_recovery
 from hopsight.notify.alertmanager import IN_DOUBT
 from hopsight.notify.owed import SHOWN_S
+from hopsight.repair.drain_schema import WorksRequest
 
 pytestmark = pytest.mark.cluster
 
@@ -42,6 +46,16 @@ class Outage:
         event = AlertEvent(switch=switch, seq=seq, at=time.time(), **said)
         assert all(answer.is_kept for answer in self._nodes._ask_all(event=event))
 
+    def append(self, event: AlertEvent) -> bool:
+        """Whether the api nodes admit it."""
+        self._nodes._latest_at_api_nodes()
+        return self._nodes.append_alert(event)
+
+    def await_hand_over(self) -> None:
+        for address in self._desk.addresses:
+            with Client([address]) as own:
+                self._desk.until(lambda own=own: not own.unconfirmed_alerts(), PATIENCE_S)
+
     def decide_much(self) -> None:
         """The ledger takes about a second to get these, and gets later events only then."""
         for state in ("firing", "resolved") * 100:
@@ -67,6 +81,36 @@ def pager(desk, tools, notify):
     notify(alertmanagers={"a": {"url": peer.url}})
     desk.until(lambda: peer.alerts("HopsightHeartbeat"), PATIENCE_S)
     return pager
+
+
+@pytest.mark.parametrize(("route", "switch"), [("PUT", "leaf-0-0"), ("POST", "leaf-1-0")])
+def test_maintenance_that_is_asked_for_in_an_outage_comes_after_the_alert_that_paged(desk, client, route, switch):
+    def start() -> object:
+        if route == "PUT":
+            return client.start_maintenance(switch, "ada")
+        return RepairClient(client).start_works(WorksRequest(parts=[switch], by="ada", force=True))
+
+    (outage := Outage(desk)).decide_much()
+    outage.decide(switch, "firing")
+    with ThreadPoolExecutor() as pool:
+        asking = pool.submit(desk.until, start, PATIENCE_S)
+        outage.end()
+    asking.result()
+    written = get(keys.named(keys.LATEST_ALERT, switch)), get(keys.named(keys.MAINTENANCE, switch))
+    (fired,), (work,) = desk.ledger.etcd.read(*written)
+    assert fired.mod_revision < work.create_revision
+    outage.await_hand_over()
+    desk.ledger.end_maintenance(switch)
+
+
+def test_maintenance_that_was_confirmed_just_before_an_outage_bars_an_alert(desk):
+    with Client(desk.addresses[1:]) as second:
+        second.start_maintenance("tor-0-1", "ada")
+    firing = AlertEvent(switch="tor-0-1", seq=99, at=time.time(), state="firing", kind="down")
+    is_taken = (outage := Outage(desk)).append(firing)
+    outage.end()
+    desk.ledger.end_maintenance("tor-0-1")
+    assert not is_taken
 
 
 def test_an_acknowledgement_takes_the_place_of_no_unconfirmed_event(desk, client):

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from hopsight.base.config import Probing, Repair
+from hopsight.ledger.repairs.known_works import KnownWorks
 from hopsight.repair import keeper
 from hopsight.repair.recorder import Recorder
 from tests.repair.test_between import ONE_RACK, ZERO, Store, past, watch
@@ -31,7 +32,10 @@ def test_nothing_is_clear_that_was_recorded_by_a_clock_which_few_others_share(sc
     picture, store = scene.picture, Store()
     tracker = SimpleNamespace(fabric=scene.fabric, alerts=scene.alerts, picture=lambda: picture)
     node = keeper.RepairKeeper(
-        SimpleNamespace(probing=Probing(), repair=Repair()), SimpleNamespace(etcd=None), tracker, "api-1"
+        SimpleNamespace(probing=Probing(), repair=Repair()),
+        SimpleNamespace(etcd=None, known_works=KnownWorks()),
+        tracker,
+        "api-1",
     )
     node.recorder = Recorder(store)
     for at in (ZERO + second for second in range(30)):

@@ -82,6 +82,7 @@ def run(config: Config, name: str) -> None:
         tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology), expiries)
         gnmi = SwitchWatch(config.gnmi, tracker.fabric) if config.gnmi else None
         repairs, stand_in = RepairKeeper(config, ledger, tracker, name, gnmi), StandIn(config, name, ledger, tracker)
+        repairs.relapses.hand_over = stand_in.hand_over
         notifiers, warners = notifiers_for(config, name, ledger, history, tracker, repairs, stand_in)
         in_loop = AlertFeed(history), OutcomeFeed(history, len(config.probers))
         archiving = archiver.start(config, ledger, name)

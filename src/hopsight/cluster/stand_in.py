@@ -8,6 +8,7 @@ import math
 import threading
 import time
 from collections import deque
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from functools import cached_property
 from typing import Any
@@ -18,12 +19,13 @@ from pydantic import BaseModel, Field
 from hopsight.base.config import Config
 from hopsight.base.controls import Controls
 from hopsight.base.inputs import BadInput
-from hopsight.base.records import MAX_BATCH, AlertEvent, Fenced, Intent, Maintenance, batch_id, epoch_of
-from hopsight.ledger import epochs, lent
+from hopsight.base.records import MAX_BATCH, AlertEvent, Fenced, Intent, Maintenance, Owner, batch_id, epoch_of
+from hopsight.ledger import admission, epochs, lent
 from hopsight.ledger.alerts import unconfirmed
 from hopsight.ledger.alerts.state import WITHOUT_LEDGER
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.lent import MayBorrow
+from hopsight.ledger.repairs.known_works import NEVER, KnownWorks, Moment, WorksReading
 from hopsight.security import tls
 from hopsight.security.tokens import cluster_token
 
@@ -43,6 +45,12 @@ class Asked(BaseModel):
     seqs: dict[str, int] = Field({}, description="of each switch, the last unconfirmed event that the asker has")
     is_starting: bool = Field(False, description="it only wants the events, whether or not the node stands in")
     sent_after: float | None = Field(None, description="the `at` of that node's last answer to the asker")
+    is_rise: bool = Field(False, description="the event pages again")
+    is_admitted: bool = Field(False, description="the first api node has taken the event")
+    about: list[str] = Field([], description="the switches whose last alerts the asker wants")
+    confirmed: list[AlertEvent] = Field([], description="the newest that the asker knows of those switches")
+    works_at: Moment | None = Field(None, description="of the asker's maintenance, if it wants any newer")
+    works: WorksReading | None = Field(None, description="the asker's, if that is newer than the node's")
 
 
 class Answer(BaseModel):
@@ -50,6 +58,18 @@ class Answer(BaseModel):
     latest: list[AlertEvent] = Field(description="of each switch with an unconfirmed event, and of the event's switch")
     events: list[AlertEvent] = Field(description="the unconfirmed ones after the asker's `seqs`")
     at: float | None = Field(None, description="by the node's own monotonic clock")
+    confirmed: list[AlertEvent] = Field([], description="an `outline` of each alert that was asked `about`, as read")
+    works_at: Moment | None = None
+    works: WorksReading | None = Field(None, description="the node's, if that is newer than the asker's")
+
+
+def outline(events: Iterable[AlertEvent]) -> list[AlertEvent]:
+    """What a page needs of one switch's events: its last firing, each growth since, and the last event."""
+    kept: list[AlertEvent] = []
+    for event in sorted({event.seq: event for event in events}.values(), key=lambda event: event.seq):
+        paging = (it for it in kept if it.state == "firing" or (it.state == "updated" and it.grew))
+        kept = [event] if event.state in ("firing", "resolved") else [*paging, event]
+    return kept
 
 
 class LedgerOrStandIn:
@@ -63,6 +83,10 @@ class LedgerOrStandIn:
         self._unconfirmed: dict[str, AlertEvent] | None = None  # the same at the api nodes, while they stand in
         self._unjoined: dict[str, list[AlertEvent]] = {}  # each switch's unconfirmed events, until the ledger has them
         self._changing_unjoined = threading.Lock()
+        self._written: dict[
+            str, list[AlertEvent]
+        ] = {}  # an `outline` of what this node appended to each switch's alert
+        self._works, self._works_at = KnownWorks(), dict[str, Moment | None]()  # the newest of any api node; each one's
         self._answered_at: dict[
             str, float | None
         ] = {}  # by each api node's clock, which dates a request that is held up
@@ -109,10 +133,11 @@ class LedgerOrStandIn:
     # For a localizer
 
     def maintenance(self) -> list[Maintenance]:
-        """The maintenance, which fails at once while the api nodes stand in. The ledger would make its caller wait for
-        seconds, and an alert behind it."""
+        """The switches' maintenance. While the api nodes stand in, it is the newest that any of them knows of."""
         if self._unconfirmed is not None:
-            raise LedgerUnavailable("the api nodes stand in for the ledger")
+            if self._works.moment == NEVER:
+                raise LedgerUnavailable("the api nodes stand in for the ledger, and have not told of its maintenance")
+            return [work for work in self._works.in_force() if not work.peer]
         return self._ledger.maintenance()
 
     def latest_alerts(self) -> dict[str, AlertEvent]:
@@ -120,12 +145,10 @@ class LedgerOrStandIn:
             with suppress(LedgerUnavailable):
                 return self._latest_at_api_nodes()
             self._unconfirmed = None
-        for url in self._config.api_urls if self._confirmed is None else ():
-            with suppress(LedgerUnavailable):
-                self._ask(url, is_starting=True)
+        self._ask_some(self._config.api_urls if self._confirmed is None else (), is_starting=True)
         try:
             self._join()
-            self._confirmed = self._ledger.latest_alerts()
+            self._confirmed, self._works = self._ledger.latest_alerts(), KnownWorks()
             return self._confirmed
         except LedgerUnavailable:
             with suppress(LedgerUnavailable):
@@ -163,19 +186,42 @@ class LedgerOrStandIn:
                 known[event.switch] = event
         self._unconfirmed = known
 
-    def append_alert(self, event: AlertEvent, *conditions: Any) -> bool | Fenced:
-        """Appends an event. Without the ledger, the first api node decides between two writers."""
+    def append_alert(
+        self, event: AlertEvent, generation: int | None = None, is_rise: bool = False, owner: Owner | None = None
+    ) -> bool | Fenced:
+        """Appends an event. Without the ledger the first api node admits it, once it has been told what the others and
+        this node know. The others then keep what the first has kept."""
         if self._unconfirmed is None:
-            if (won := self._ledger.append_alert(event, *conditions)) is True and self._confirmed is not None:
+            won = self._ledger.append_alert(event, generation, is_rise, owner)
+            if won is True and self._confirmed is not None:
+                self._written[event.switch] = outline([*self._outline_of(event.switch), event])
                 self._confirmed = self._confirmed | {event.switch: event}
             return won
         event = event.model_copy(update={"note": WITHOUT_LEDGER}) if event.state == "firing" else event
-        first, *others = self._config.api_urls
-        self._learn((answer := self._ask(first, event=event)).latest)
-        for url in others if answer.is_kept else ():
-            with suppress(LedgerUnavailable):
-                self._ask(url, event=event)
+        about, (first, *others) = [event.switch, *filter(None, [admission.rival_of(event)])], self._config.api_urls
+        confirmed = [known for switch in about for known in self._outline_of(switch)]
+        confirmed += (known for answer in self._ask_some(others, about=about) for known in answer.confirmed)
+        answer = self._ask(first, event=event, is_rise=is_rise, about=about, confirmed=confirmed)
+        self._learn(answer.latest)
+        if answer.is_kept:
+            self._ask_some(others, event=event, is_admitted=True, confirmed=[*confirmed, *answer.confirmed])
         return answer.is_kept
+
+    def _outline_of(self, switch: str) -> list[AlertEvent]:
+        """What this node knows the ledger to have of that switch's last alert."""
+        if not (last := (self._confirmed or {}).get(switch)):
+            return []
+        own = self._written.get(switch, [])
+        is_unbroken = own and own[-1].seq + (last.state == "acknowledged") >= last.seq
+        return outline([*(event for event in own if is_unbroken and event.seq < last.seq), last])
+
+    def _ask_some(self, urls: Sequence[str], **asked: Any) -> list[Answer]:
+        """The answers of those nodes that give one."""
+        answers = []
+        for url in urls:
+            with suppress(LedgerUnavailable):
+                answers.append(self._ask(url, **asked))
+        return answers
 
     def _ask_all(self, **asked: Any) -> list[Answer]:
         if not self._config.apis:
@@ -184,6 +230,8 @@ class LedgerOrStandIn:
 
     def _ask(self, url: str, **asked: Any) -> Answer:
         seqs = {switch: own[-1].seq for switch, own in self._unjoined.items()}
+        if asked.get("stamp") is None:  # a localizer carries the maintenance from each api node to the others
+            asked |= {"works_at": self._works.moment, "works": self._works.newer_than(self._works_at.get(url, NEVER))}
         try:
             body = Asked(apis=sorted(self._config.apis), seqs=seqs, sent_after=self._answered_at.get(url), **asked)
             reply = self._http.post(url + FOLDER, content=body.model_dump_json())
@@ -192,7 +240,9 @@ class LedgerOrStandIn:
             answer = Answer.model_validate_json(reply.content)
         except (httpx.HTTPError, ValueError, BadInput) as error:
             raise LedgerUnavailable(f"{url} does not stand in for the ledger: {error}") from error
-        self._answered_at[url] = answer.at
+        self._answered_at[url], self._works_at[url] = answer.at, answer.works_at
+        if answer.works:
+            self._works.learn(answer.works)
         if answer.events:
             self._note_unjoined(answer.events)
         return answer

@@ -28,7 +28,7 @@ from hopsight.base.records import (
     epoch_of,
 )
 from hopsight.base.repairs import DelayReport, Verification
-from hopsight.ledger import codec, controls, epochs, keys, lent
+from hopsight.ledger import admission, codec, controls, epochs, keys, lent
 from hopsight.ledger.etcd.calls import (
     Choice,
     Etcd,
@@ -52,6 +52,7 @@ from hopsight.ledger.lineage import Generation, Lineage
 from hopsight.ledger.owners import write_as
 from hopsight.ledger.remembered import Memory, MemoryWrites, memory_name, read_memories
 from hopsight.ledger.repairs import delays, verifications
+from hopsight.ledger.repairs.known_works import KnownWorks
 from hopsight.ledger.repairs.uncounted import Uncounted
 from hopsight.ledger.rollback import GET_LIFE, Life, Rollbacks, in_generation
 from hopsight.ledger.room import Room, measure_room
@@ -93,7 +94,7 @@ class Ledger:
         self.rollbacks = Rollbacks(self.etcd, founding, reached)
         self.controls = controls.ControlStore(self.etcd, controls.Witness.of(config, node))
         self._archive, self._is_outside = config.archive, bool(config.etcd)
-        self._least_epoch = least_epoch
+        self._least_epoch, self.known_works = least_epoch, KnownWorks()
         self._own_epoch = epochs.OwnEpoch(config.state_dir / node / "last-epoch" if node in config.probers else None)
         self._room = Room(0, 0, 0, None)
         self._room_checked_at = -math.inf
@@ -217,20 +218,24 @@ class Ledger:
                 return reply.succeeded or any(stored.value == value for stored in sealed)
 
     def append_alert(
-        self, event: AlertEvent, generation: int | None = None, is_rise: bool = False, owner: Owner | None = None
+        self,
+        event: AlertEvent,
+        generation: int | None = None,
+        is_rise: bool = False,
+        owner: Owner | None = None,
+        is_admitted: bool = False,
     ) -> bool | Fenced:
-        """Appends an event. False unless `event.seq` follows the switch's last. False for a new alert, or one that
-        `is_rise` to critical, while its switch or its link's far end is in maintenance; or if that end is alerted for
-        the link.
+        """Appends an event. False unless `event.seq` follows the switch's last. False if `admission` bars it,
+        unless it `is_admitted` already, by the api nodes while they stood in for the ledger.
 
         Also false if the ledger is no longer in the `generation` in which the event before it was read.
         """
         fence = [] if generation is None else [in_generation(generation)]
         latest_key, value = keys.named(keys.LATEST_ALERT, event.switch), codec.encode_alert(event)
-        ends = event.ends if event.state == "firing" or is_rise else []
+        ends = [] if is_admitted else admission.barring_ends(event, is_rise)
         watched = [keys.named(keys.MAINTENANCE, end) for end in ends]
-        if event.state == "firing" and event.peer:  # two localizers may each take themselves to be in charge
-            watched.append(keys.named(keys.LATEST_ALERT, event.peer))
+        if not is_admitted and (rival := admission.rival_of(event)):
+            watched.append(keys.named(keys.LATEST_ALERT, rival))
         counter_now, deadline, as_read = get(keys.ALERT_COUNTER), self.etcd.deadline(), [written(k, 0) for k in watched]
 
         def following(last: int) -> Choice:
@@ -249,9 +254,8 @@ class Ledger:
                 return True
             is_fenced = fence and self.rollbacks.check().current.id != generation
             theirs = [codec.decode_alert(stored.value) for each in others[len(ends) :] for stored in each]
-            is_barred = any(map(self._in_force, others[: len(ends)])) or any(
-                other.names_link_of(event) for other in theirs
-            )
+            worked_on = {work.switch for each in others[: len(ends)] for work in self._in_force(each)}
+            is_barred = admission.is_barred(event, is_rise, worked_on, next(iter(theirs), None))
             if is_fenced or times_written(latest) != event.seq - 1 or is_barred:
                 return any(stored.value == value for stored in latest)
             revisions = [each[0].mod_revision if each else 0 for each in others]

@@ -21,12 +21,10 @@ from hopsight.ledger.etcd.calls import get
 from hopsight.ledger.lineage import Generation
 from hopsight.ledger.repairs import delays
 from hopsight.ledger.repairs.countdown import TICK_S, Countdown
-from hopsight.ledger.repairs.ended import Ended
 from hopsight.ledger.repairs.happening import EVERYWHERE, Happening, add_happenings, hashes_of
 from hopsight.ledger.repairs.labels import LabelStore
 from hopsight.ledger.repairs.stretch import SWITCH
 from hopsight.ledger.repairs.timeline import TimelineStore
-from hopsight.ledger.repairs.works import read_works
 from hopsight.plan.classes import class_names
 from hopsight.repair import absences, happenings, members
 from hopsight.repair.clocks import is_shared, of_clock
@@ -61,7 +59,7 @@ class RepairKeeper:
     ) -> None:
         self._countdown = Countdown(ledger.etcd, node)
         self._etcd, self._tracker, self._node = ledger.etcd, tracker, node
-        self._relapses, self._probing = Relapses(ledger, tracker), config.probing
+        self.relapses, self._probing = Relapses(ledger, tracker), config.probing
         self._timeline, self.label_store = TimelineStore(ledger.etcd), LabelStore(ledger.etcd)
         self.recorder, self.delays = Recorder(self._timeline), Delays.of(config.probing, tracker.fabric)
         self.slow_racks = SlowRacks(self.delays.classes)
@@ -76,8 +74,7 @@ class RepairKeeper:
             self.members_near = partial(members.members_near, self.prometheus)
         self._wiring, self.holds = Wiring(tracker.fabric), Holds()
         self.last_labels = Labels(self._wiring, {})  # for whoever cannot wait
-        self._works: tuple[float, list[Work], list[Ended]] = -math.inf, [], []  # with when they were asked for
-        self._works_lock, self._noted = threading.Lock(), (-math.inf, 0.0)
+        self._works, self._noted = ledger.known_works, (-math.inf, 0.0)
         self._mitigated: tuple[Picture, AlertState, dict[str, str]] | None = None
         self._confirmed: tuple[float, Picture, AlertState, Labels] | None = None  # and when it was asked for
         self._present: tuple[Picture, list[Work], list[Happening]] | None = None
@@ -93,7 +90,7 @@ class RepairKeeper:
                 0,
                 FOLLOW_S,
             ),
-            (self._relapses.watch, 0, FOLLOW_S),
+            (self.relapses.watch, 0, FOLLOW_S),
             (self._read_ahead, FOLLOW_S, READ_AHEAD_S),
             (self._read_delays, DELAYS_S, DELAYS_S),
             (self.label_store.settle_import, SAVE_S, SAVE_S),
@@ -140,8 +137,8 @@ class RepairKeeper:
 
     @property
     def works(self) -> list[Work]:
-        """The maintenance, as last read."""
-        return [work for work in self._works[1] if work.is_in_force(time.time())]
+        """The maintenance, as any api node last read it."""
+        return self._works.in_force()
 
     def mitigated(self, picture: Picture, alerts: AlertState) -> dict[str, str]:
         """See `absences.mitigations`. It never waits, and callers share the answer until either argument changes."""
@@ -152,7 +149,7 @@ class RepairKeeper:
     def is_held_back(self, alert: Alert, alerts: AlertState) -> bool:
         """Whether the alert is only for links in maintenance, as last read; or that were mended in it; or
         for switches that are off."""
-        picture, works, ends = self._tracker.picture(), self.works, self._works[2]
+        picture, works, ends = self._tracker.picture(), self.works, self._works.ended
         is_in_maintenance = is_held_back(alert, self._wiring, works)
         ended_s = since_its_end_s(alert, self._wiring, works, ends, time.time())
         if ended_s < math.inf and alert.state != "resolved" and picture.stale and self._tracker.is_starting:
@@ -210,7 +207,7 @@ class RepairKeeper:
     def catch_up(self) -> None:
         """Reads maintenance and labels before a page, so that it is held back and routed alike at every node. Raises
         LedgerUnavailable."""
-        self._read_works()
+        self._works.read(self._etcd)
         if self.label_store.read() is not self.last_labels.labels:
             self.labels(self._tracker.fabric)
 
@@ -229,12 +226,6 @@ class RepairKeeper:
     def _read_ports(self) -> None:
         if self.gnmi:
             self.gnmi.read_ahead(self._tracker.alerts, self.wiring(self._tracker.fabric))
-
-    def _read_works(self) -> None:
-        asked_at, works = time.monotonic(), read_works(self._etcd, time.time())
-        read = asked_at, [*works.in_force.values()], [*works.ended]
-        with self._works_lock:
-            self._works = max(self._works, read, key=lambda each: each[0])
 
     def _read_delays(self) -> None:
         if (classes := class_names(self._probing, self._tracker.fabric)) != self.delays.classes:

@@ -4,6 +4,7 @@ The alert never closed, so the localizer has no news to tell. But whoever saw th
 """
 
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from hopsight.base.records import Loss, Tally
@@ -41,6 +42,7 @@ class Relapses:
 
     def __init__(self, ledger: Ledger, tracker: Tracker) -> None:
         self._ledger, self._tracker = ledger, tracker
+        self.hand_over: Callable[[str], None] = lambda switch: None  # see `StandIn.hand_over`
         self._spells: dict[str, LossySpell] = {}  # by switch
 
     def watch(self) -> None:
@@ -73,4 +75,5 @@ class Relapses:
         if claim.loss and not claim.parts:  # of several parts, the probes do not say which they follow
             update |= {"loss": Loss.measured(*lately), "arms": [arm for arm in claim.arms if arm.compares != "rate"]}
         event = claim.model_copy(update=update | {"page": max(claim.page, 1) + 1, "grew": "relapse"})
+        self.hand_over(switch)
         return self._ledger.append_alert(event, generation, is_rise=True) is True

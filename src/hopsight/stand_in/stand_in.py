@@ -7,19 +7,21 @@ pause that was confirmed here, or only asked for, stops every prober: each needs
 import math
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from itertools import chain
 
 import structlog
 from fastapi import Request, Response
 
 from hopsight.base.config import Config
 from hopsight.base.records import AlertEvent
-from hopsight.cluster.stand_in import Answer, Asked
-from hopsight.ledger import lent
+from hopsight.cluster.stand_in import Answer, Asked, outline
+from hopsight.ledger import admission, lent
 from hopsight.ledger.alerts import unconfirmed
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.stand_in.known_alerts import KnownAlerts, follows
 from hopsight.stand_in.log import Entry, StandInLog
 from hopsight.status.tracker import Tracker
 from hopsight.status.wording import listed
@@ -40,7 +42,7 @@ class StandIn:
         self._log = StandInLog(config.state_dir / node / "without-the-ledger")
         self._changes, self._changed_at, self._lent_at = 0, -math.inf, -math.inf
         self._lending_since, self._taken_at = -math.inf, dict[str, float]()  # without a break; each switch's last event
-        self._overlay: tuple[AlertState, int, AlertState] | None = None  # on which, and of how many events
+        self._known, self._works = KnownAlerts(), ledger.known_works
         self._handed = 0  # how many of the log's events this node has offered to the ledger
         self._lock, self._stopped = threading.RLock(), threading.Event()
 
@@ -62,12 +64,14 @@ class StandIn:
         with self._lock:
             return {event.switch for event in self._log.events[0 if self.is_lending else self._handed :]}
 
-    def hand_over(self, switch: str) -> None:
-        """Appends that switch's unconfirmed events now, since any other event would take the place of the next of them.
-        Raises LedgerUnavailable."""
+    def hand_over(self, *switches: str) -> None:
+        """Appends now the unconfirmed events that concern those switches. Call it before any write that concerns them,
+        which came later and must be later in the ledger too. Raises LedgerUnavailable."""
         with self._lock:
-            events = [event for event in self._log.events[self._handed :] if event.switch == switch]
-        unconfirmed.join(self._ledger, events)
+            events, named = self._log.events, set(switches)
+            unhanded = events[self._handed :]
+        due = {it.switch for it in unhanded if named.intersection([it.switch, *(part.peer for part in it.all_parts)])}
+        unconfirmed.join(self._ledger, [event for event in events if event.switch in due])
 
     @property
     def trouble(self) -> str | None:
@@ -91,14 +95,17 @@ class StandIn:
         return (self._lending_since if self.is_lending else time.monotonic()) < fresh_until
 
     def alerts(self) -> AlertState:
-        """The alerts as this node last read them, followed by the unconfirmed events."""
+        """The alerts as any node last read them, followed by the unconfirmed events."""
         with self._lock:
-            base, events = self._tracker.alerts, self._log.events
-            _, known, alerts = self._overlay if self._overlay and self._overlay[0] is base else (base, 0, base)
-            for event in events[known:]:
-                alerts = alerts.followed_by([event] * _follows(event, alerts))
-            self._overlay = base, len(events), alerts
-            return alerts
+            return self._known.state(self._tracker.alerts, self._log.events)
+
+    @contextmanager
+    def changing_maintenance(self, places: Iterable[tuple[str, str | None]]) -> Iterator[None]:
+        """Wraps the start or end of those parts' maintenance. It is confirmed only once this node has read it back,
+        since the ledger may fail before any other does. Raises LedgerUnavailable."""
+        self.hand_over(*filter(None, chain(*places)))
+        yield
+        self._works.read(self._ledger.etcd)
 
     @contextmanager
     def restricting(self) -> Iterator[None]:
@@ -118,8 +125,11 @@ class StandIn:
             with self._lock:
                 if refusal := self._refusal(asked):
                     return Response(refusal, 409)
+                if asked.works:
+                    self._works.learn(asked.works)
+                self._known.learn(asked.confirmed, self._tracker.alerts)
                 event = None if asked.event in self._log.events[-1:] else asked.event  # or it is a repeat
-                is_kept = not event or self._takes(event, asked.sent_after)
+                is_kept = not event or self._takes(event, asked)
                 entry = Entry(last_batch=asked.last_batch, event=event if is_kept else None)
                 write = self._log.add(entry) if entry.last_batch or entry.event else None
             if write:
@@ -131,12 +141,30 @@ class StandIn:
             if asked.last_batch:
                 self._lending_since = self._lending_since if self.is_lending else time.monotonic()
                 self._lent_at = time.monotonic()
-            events = [] if asked.stamp is not None else self._log.events
-            switches = {event.switch for event in (*events, asked.event) if event}
-            last = self.alerts().last
-        latest = [last[name].last for name in switches if name in last]
-        news = [event for event in events if event.seq > asked.seqs.get(event.switch, 0)]
-        return Response(Answer(is_kept=is_kept, latest=latest, events=news, at=time.monotonic()).model_dump_json())
+            return Response(self._answer(asked, is_kept).model_dump_json())
+
+    def _answer(self, asked: Asked, is_kept: bool) -> Answer:
+        events, read = [] if asked.stamp is not None else self._log.events, self._tracker.alerts
+        latest = {event.switch: event for event in events}
+        latest |= {
+            name: read.last[name].last
+            for name in latest.keys() & read.last.keys()
+            if read.last[name].last.seq >= latest[name].seq
+        }
+        about = [*asked.about, *([asked.event.switch] if asked.event else [])]
+        latest |= {name: last for name in about if (last := self._last(name))}
+        return Answer(
+            is_kept=is_kept,
+            latest=[*latest.values()],
+            events=[event for event in events if event.seq > asked.seqs.get(event.switch, 0)],
+            at=time.monotonic(),
+            confirmed=[event for name in asked.about if name in read.last for event in outline(read.last[name].events)],
+            works=self._works.newer_than(asked.works_at),
+            works_at=self._works.moment,
+        )
+
+    def _last(self, switch: str) -> AlertEvent | None:
+        return self._known.last(switch, self._tracker.alerts, self._log.events)
 
     def _refusal(self, asked: Asked) -> str | None:
         read = self._tracker.last_before_outage
@@ -152,11 +180,19 @@ class StandIn:
             return "an operator has asked to restrict the probes"
         return None if read.has_room and asked.stamp == read.stamp else "the ledger would have refused it too"
 
-    def _takes(self, event: AlertEvent, sent_after: float | None) -> bool:
-        """The request may have waited while this node was paused, and the ledger have ended that alert meanwhile."""
-        if is_new := len(self._log.events) < MOST_EVENTS and _follows(event, self.alerts()):
-            self._taken_at[event.switch] = min(time.monotonic(), sent_after or math.inf)
-        return is_new
+    def _takes(self, event: AlertEvent, asked: Asked) -> bool:
+        """Whether to keep the event. Its request may have waited while this node was paused, and the ledger have ended
+        that alert meanwhile, so it is dated by when it was sent."""
+        if asked.is_admitted:
+            is_taken = not any(it.seq >= event.seq for it in self._log.events if it.switch == event.switch)
+        else:
+            worked_on = {work.switch for work in self._works.in_force() if not work.peer}
+            rivals_last = self._last(rival) if (rival := admission.rival_of(event)) else None
+            is_barred = admission.is_barred(event, asked.is_rise, worked_on, rivals_last)
+            is_taken = not is_barred and follows(event, self._last(event.switch))
+        if is_taken := is_taken and len(self._log.events) < MOST_EVENTS:
+            self._taken_at[event.switch] = min(time.monotonic(), asked.sent_after or math.inf)
+        return is_taken
 
     def _run(self) -> None:
         opened: dict[int, int] = {}  # for each epoch, the last batch
@@ -166,8 +202,9 @@ class StandIn:
                     with self._lock:
                         self._log.take_room()
                 if self._log and self._tracker.has_ledger:
-                    unconfirmed.join(self._ledger, events := self._log.events[self._handed :])
-                    self._handed += len(events)
+                    events = self._log.events
+                    self.hand_over(*(event.switch for event in events[self._handed :]))
+                    self._handed = len(events)
                     unopened = [
                         (epoch, it) for epoch, it in self._log.last_batches.items() if opened.get(epoch) != it.batch
                     ]
@@ -178,16 +215,11 @@ class StandIn:
                         is_done = opened == {epoch: last.batch for epoch, last in self._log.last_batches.items()}
                         if is_done and self._handed == len(self._log.events):
                             self._log.clear()
-                            self._handed, opened, self._overlay = 0, {}, None
+                            self._handed, opened = 0, {}
+                with self._lock:
+                    if self._tracker.has_ledger and not self._log.events:
+                        self._known.forget()
             except LedgerUnavailable:  # the tracker reports that
                 pass
             except Exception:  # whatever it was, the next turn may go well
                 log.exception("cannot hand over to the ledger what was kept while it was away")
-
-
-def _follows(event: AlertEvent, alerts: AlertState) -> bool:
-    """Whether the event can be its switch's next. This node knows no `seq` of a switch whose alerts ended long ago."""
-    last = alerts.last[event.switch].last.seq if event.switch in alerts.last else 0
-    if event.switch in alerts.open:
-        return event.state != "firing" and event.seq == last + 1
-    return event.state == "firing" and event.seq > last

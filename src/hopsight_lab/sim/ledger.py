@@ -17,6 +17,7 @@ from hopsight.base.records import (
     epoch_of,
 )
 from hopsight.base.repairs import DelayReport, Verification
+from hopsight.ledger import admission
 from hopsight.ledger.remembered import Memory
 from hopsight.ledger.repairs import delays
 from hopsight_lab.sim.agenda import Agenda
@@ -83,13 +84,8 @@ class MemoryLedger:
     ) -> bool | Fenced:
         if term := self._later_term(owner):
             return Fenced(term)
-        last, theirs, is_new = (
-            self._latest.get(event.switch),
-            self._latest.get(event.peer or ""),
-            event.state == "firing",
-        )
-        is_barred = (is_new or is_rise) and any(work.switch in event.ends for work in self.works)
-        if event != last and (is_barred or (is_new and theirs and theirs.names_link_of(event))):
+        last, theirs = self._latest.get(event.switch), self._latest.get(event.peer or "")
+        if event != last and admission.is_barred(event, is_rise, {work.switch for work in self.works}, theirs):
             return False
         if follows := event.seq == (last.seq if last else 0) + 1:
             self._latest[event.switch] = event

@@ -138,11 +138,20 @@ async def _confirmed(node: ApiNode, report: DrainReport, request: Request, asked
 def _start_works(
     node: ApiNode, asked: WorksRequest, caller: Caller, as_of: int, asked_at: float, members: Members
 ) -> WorksReport:
-    places, etcd, signed = (
-        _named(node, asked.parts),
-        node.ledger.etcd,
-        asked.model_dump(include={"by", "note", "for_s"}),
-    )
+    with node.stand_in.changing_maintenance(places := _named(node, asked.parts)):
+        return _commit_works(node, places, asked, caller, as_of, asked_at, members)
+
+
+def _commit_works(
+    node: ApiNode,
+    places: list[Place],
+    asked: WorksRequest,
+    caller: Caller,
+    as_of: int,
+    asked_at: float,
+    members: Members,
+) -> WorksReport:
+    etcd, signed = node.ledger.etcd, asked.model_dump(include={"by", "note", "for_s"})
     signed |= {"by": caller.name} if caller else {}
     deadline, since, give_up_at = etcd.deadline(), node.ledger.revision_at(as_of), time.monotonic() + LEASE_S
     while time.monotonic() < give_up_at:
@@ -179,8 +188,9 @@ def end_works(node: Node, parts: Named, as_of: AsOf) -> None:
         places |= left.keys()
         if restarted := places & read.changed & (places if as_of == UNDATED else read.in_force.keys()):
             raise Overtaken(f"{Place(*min(restarted, key=str))} was put in maintenance meanwhile")
-        if change_works(etcd, read, deadline, [*chain(*left.values())], places - read.changed):
-            return
+        with node.stand_in.changing_maintenance(places):
+            if change_works(etcd, read, deadline, [*chain(*left.values())], places - read.changed):
+                return
     raise LedgerUnavailable(BUSY)
 
 
@@ -204,8 +214,9 @@ async def start_maintenance(
     wanted = Maintenance(switch=switch, by=by, note=asked.note, at=time.time(), for_s=asked.for_s, is_timed=True)
 
     def begin() -> tuple[Maintenance, DrainReport]:
-        work = node.ledger.start_maintenance(wanted, as_of)
-        return work, _check(node, [Place(switch)], read_works(node.ledger.etcd, time.time()).in_force.values())
+        with node.stand_in.changing_maintenance([Place(switch)]):
+            work = node.ledger.start_maintenance(wanted, as_of)
+        return work, _check(node, [Place(switch)], node.repairs.works)
 
     work, report = await run_sync(begin)
     if ("as_of" not in request.query_params if wait is None else wait) and _may_prove_safe(node, report):
@@ -220,4 +231,5 @@ def end_maintenance(node: Node, switch: str, as_of: AsOf) -> None:
     """If the switch still drops packets, an alert follows."""
     if all(work.switch != switch for work in node.ledger.maintenance()):  # it may have left the topology
         number_of(switch, node.fabric)
-    node.ledger.end_maintenance(switch, as_of)
+    with node.stand_in.changing_maintenance([Place(switch)]):
+        node.ledger.end_maintenance(switch, as_of)

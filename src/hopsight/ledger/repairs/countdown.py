@@ -25,10 +25,10 @@ BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 class Note(BaseModel):
     at: float  # its writer's wall clock
-    left_s: dict[str, float]  # by `_span_of`
+    left_s: dict[str, float]  # by `span_of`
     boot: str = ""  # of its writer's machine
     uptime_s: float = 0.0  # by that machine's monotonic clock
-    ends_at: dict[str, float] = {}  # by `_span_of`; by a wall clock that the fleet shared
+    ends_at: dict[str, float] = {}  # by `span_of`; by a wall clock that the fleet shared
     dated: set[str] = set()  # the spans whose time left has been held against that
 
 
@@ -48,7 +48,7 @@ class Countdown:
         switches, links, noted, current, alerts = self._etcd.read(*reads)
         now, generation = time.monotonic(), keys.number_held(current)
         records = [(record, codec.from_json(Work, record.value)) for record in (*switches, *links)]
-        works = {_span_of(work): work for _, work in records}
+        works = {span_of(work): work for _, work in records}
         timed = {span for span, work in works.items() if work.is_timed}
         self._due = {span: self._due.get(span, now + work.for_s) for span, work in works.items()}
         ends_at = dict[str, float]()
@@ -60,7 +60,7 @@ class Countdown:
             # Only once for each, or a step of the whole fleet's clocks would end what this node has been counting.
             self._shorten({it: ends_at[it] - time.time() for it in ends_at.keys() - self._dated}, now + SHARED_WITHIN_S)
             self._dated, ends_at = {*timed}, {span: time.time() + self._due[span] - now for span in timed}
-        over = [(record, work) for record, work in records if self._due[_span_of(work)] <= now]
+        over = [(record, work) for record, work in records if self._due[span_of(work)] <= now]
         ends = noting_ends(self._etcd, (work for _, work in over), times_written(alerts))
         for start in range(0, len(ends), MAX_TXN_OPS):  # first, so that no reader finds neither
             self._etcd.txn([in_generation(generation)], ends[start : start + MAX_TXN_OPS])
@@ -76,6 +76,6 @@ class Countdown:
         self._due = {span: min(due, since + left_s.get(span, math.inf)) for span, due in self._due.items()}
 
 
-def _span_of(work: Work) -> str:
+def span_of(work: Work) -> str:
     """A key that the parts of one request for maintenance share."""
     return f"{work.at}+{work.for_s}"
