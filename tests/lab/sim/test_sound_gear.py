@@ -77,13 +77,11 @@ def test_the_page_for_a_rack_that_is_off_below_a_tor_that_drops_before_it_copies
 
 @pytest.mark.parametrize("rate", [0.4, 0.5])
 def test_the_page_is_true_for_a_spine_that_goes_off_just_as_its_twin_begins_to_drop_its_share(rate: float) -> None:
-    """The twin's share is a half. The counts may show that less is lost, and the sound spine is then not paged at
-    all."""
     loss = {"at": 3, "kind": "blackhole", "switch": TWIN, "rate": rate, "eats_mirror": True}
     simulation, record = simulated(10, NO_IP_IN_IP, {"at": 3, "kind": "switch_off", "switch": SPINE}, loss)
     words = [describe_fault(alert) for _, alert in simulation.ledger.alerts[:1]]
     assert all({SPINE, TWIN} <= reading.not_healthy for reading in record.coverage if reading.seen_at > 3)
-    assert (rate < 0.5 and not words) or words == [
+    assert words == [
         f"{SPINE} has fallen silent, and its share of the probes is lost: it is dead, "
         f"or it or its mirror was switched off just as {TWIN} began to drop that many"
     ]
