@@ -5,7 +5,9 @@ import pytest
 
 from hopsight.base.records import Loss, Part
 from hopsight.localizer.alerts.events import Events
+from hopsight.localizer.evidence.known import new_fault
 from hopsight.localizer.inference.experiment.findings import Findings
+from hopsight.localizer.inference.experiment.rate import _without_milder
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN
 
@@ -187,6 +189,15 @@ def test_a_few_losses_that_are_all_of_small_probes_do_not_give_the_rate_of_those
         bench.drop(SPINE, 1, behind="border-*")
         bench.send(route, 1, run=1)
     assert read(bench, SPINE, 0.001).estimate < 0.001
+
+
+@pytest.mark.parametrize(("of_large", "is_pooled"), [(12, True), (0, False)])
+def test_one_kinds_bad_luck_does_not_give_the_rate_while_the_rest_lose_too(of_large, is_pooled):
+    """Eight of 1,900 small loopbacks are lost. Beside 12 of 18,000 large ones that is chance at 0.1%, and not 0.42%."""
+    lost, probed = np.zeros((2, 4, 1, 2, 2))
+    lost[0, 0, 1], probed[0, 0, 1] = (8, of_large), (1900, 18_000)
+    is_taken = _without_milder(new_fault(0, rate=0.001), lost, probed, np.full(lost.shape, True), lost.sum())
+    assert is_taken[0, 0, 1].tolist() == [True, is_pooled]
 
 
 def test_losses_that_were_read_just_before_a_trial_opened_have_no_probes_and_do_not_count(bench):

@@ -189,6 +189,8 @@ def _without_milder(
         # Among so many kinds, one with few probes has a few losses now and then by chance.
         # And a fault that spares large probes is rarer still than such luck.
         may_be_few = axis + PLACE + 1 != SIZE or not is_milder.ravel()[1]
-        if own[~is_milder].sum() >= min(2 * LEAST_EVENTS, LARGE_SHARE * own.sum() if may_be_few else np.inf):
+        # Later probes of the other kinds cannot correct a rate of one kind, so it must be plain that those differ.
+        kept, is_plain = own[~is_milder].sum(), (odds * is_milder).max() > RIVAL_ODDS
+        if (may_be_few and kept >= LARGE_SHARE * own.sum()) or (is_plain and kept >= 2 * LEAST_EVENTS):
             is_taken = is_taken & ~is_milder
     return is_taken
