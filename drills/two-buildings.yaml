@@ -2,7 +2,7 @@
 name: two-buildings
 seed: 1
 duration: 30
-fabric: {file: topologies/fleets/two-buildings.yaml}
+fabric: {file: topologies/fleets/two-buildings-full-rack.yaml}
 noise: {loss: 0.000002, mirror_loss: 0.01, mirror_delay_ms: [5, 800], clock_skew_ms: 200, busy_hosts: 0.01}
 events:
   - {at: 4, for: 20, kind: loss, switch: a-spine1, peer: b-spine1, rate: 0.001, stage: egress}

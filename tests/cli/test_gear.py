@@ -212,3 +212,9 @@ def test_copies_are_decoded_over_ipv6_and_any_truncation_is_survived(tmp_path: P
     whole = bytes(packets[1])
     wrpcap(str(capture), [whole[:length] for length in range(1, len(whole))], linktype=1)
     assert len(decode(capture)[0]) == len(whole) - (14 + 40 + 8 + 4 + 14)
+
+
+def test_check_names_the_racks_that_nic_cap_allows_too_few_probes() -> None:
+    file = Path(__file__).parents[2] / "drills" / "topologies" / "fleets" / "two-buildings-full-rack.yaml"
+    *_, last = CliRunner().invoke(app, ["check", str(file)]).stdout.splitlines()
+    assert "up to 5 NICs" in last and last.endswith("to be sure of 10 s: a-tor1, a-tor2, b-tor1")

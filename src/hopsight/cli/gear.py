@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 import yaml
 
-from hopsight.base.config import Probing, load_config
+from hopsight.base.config import Probing, Promise, load_config
 from hopsight.cli.queries import AsJson
 
 app = typer.Typer()
@@ -33,9 +33,11 @@ def check(
 ) -> None:
     """Validate a topology, and with --config that the two suit each other. Lists every mistake, and then exits 2."""
     from hopsight.plan.classes import unprobed_families
+    from hopsight.prober.small_racks import caveat, small_racks
     from hopsight.topology.check import check_files
     from hopsight.topology.load import fabric_of
     from hopsight.topology.outline import Outline
+    from hopsight.topology.watchable import some
 
     keep = None
     if running and config_file and not topology:  # the node that asked is about to start over with it
@@ -67,6 +69,10 @@ def check(
     families = [f"IPv{it}{where}, since some prober has no such address" for it in unprobed_families(fabric)]
     for sentence in (*outline.untested, *families):
         print(f"  not tested: {sentence}")
+    config = load_config(config_file) if config_file else None
+    promise, probing = (config.promise, config.probing) if config else (Promise(), Probing())
+    if small := small_racks(fabric, promise, probing):
+        print(f"  not sure: {caveat(promise, probing)}: {some(small)}")
 
 
 @app.command("import-containerlab", rich_help_panel=PANEL)

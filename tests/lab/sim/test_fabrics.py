@@ -118,6 +118,11 @@ def test_the_promised_loss_towards_a_rack_of_one_host_pages_in_time() -> None:
         assert any(alert.severity == "critical" for alert in record.claims), "it was not paged in time"
 
 
+def test_coverage_says_that_a_small_racks_page_may_be_late() -> None:
+    small, none = (reading_at(run(wiring_of(name), 4), 4).caveats for name in ("two-buildings", "underlay"))
+    assert [any("nic_cap allows too few probes" in text for text in each) for each in (small, none)] == [True, False]
+
+
 def test_rails_that_are_dead_or_lossy_are_not_told_as_their_probers_loss() -> None:
     events = [{"at": 1, "kind": "switch_down", "switch": rail} for rail in ("rail0", "rail1")]
     loss = {"at": 1, "kind": "loss", "direction": "down"}

@@ -8,9 +8,10 @@ import numpy as np
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.tuning import LOUD
-from hopsight.plan.classes import unprobed_families
+from hopsight.plan.classes import parts_of, unprobed_families
 from hopsight.plan.rounds import Avoided
 from hopsight.plan.site import Site
+from hopsight.prober.small_racks import caveat, small_racks
 from hopsight.topology.addresses import families_of
 from hopsight.topology.graph import NONE, UPPER, ports_of
 from hopsight.topology.routes import MAX_HOPS
@@ -24,7 +25,8 @@ UNVISITED = "east-west traffic, and large packets on their way up, at and beside
 
 def sentences(evidence: Evidence, is_overloaded: bool) -> list[str]:
     """A view's `untested`."""
-    fabric, probed = evidence.site.fabric, families_of(evidence.site.fabric)
+    site, fabric, probed = evidence.site, evidence.site.fabric, families_of(evidence.site.fabric)
+    queues = {parts_of(name)[0] or f"that of DSCP {it.dscp}": None for name, it in site.probing.classes.items()}
     smallest = MTU - LAYOUTS[max(probed)].header_bytes * MAX_HOPS
     always = [
         "traffic between the hosts of one rack",
@@ -32,8 +34,10 @@ def sentences(evidence: Evidence, is_overloaded: bool) -> list[str]:
         f"loss between switches that spares packets of {smallest:,} bytes, since loopbacks shrink",
         "loss on one link that is under its lower switch's floor times that switch's uplinks, or if that has no floor",
         "the ports of hosts that are off, and links that are shut",
-        f"classes of traffic other than {', '.join(evidence.site.probing.classes)}",
+        f"classes of traffic other than {', '.join(queues)}",
     ]
+    if small_racks(fabric, site.promise, site.probing):
+        always.append(caveat(site.promise, site.probing))
     always += [f"IPv{it}, in which some prober has no address" for it in unprobed_families(fabric)]
     return always + [OVERLOADED] * is_overloaded + [UNVISITED] * (not evidence.can_loop.all())
 
