@@ -9,8 +9,9 @@ import pytest
 
 from hopsight.base.controls import Controls
 from hopsight.base.records import Intent, batch_id
-from hopsight.ledger.etcd.calls import ATTEMPT_S, Etcd, LedgerUnavailable, Member, rpc
+from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable, Member, rpc
 from hopsight.ledger.etcd.channels import CallFailed, CallTimedOut
+from hopsight.ledger.etcd.repeats import ATTEMPT_S
 
 ADDRESSES = ["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"]
 

@@ -13,7 +13,8 @@ from hopsight.cluster.liveness import Header, Liveness
 from hopsight.cluster.messages import aged
 from hopsight.cluster.node import LONGEST_SLEEP_S, MEMBERS_S
 from hopsight.ledger.client import LedgerUnavailable
-from hopsight.ledger.etcd.calls import ATTEMPT_S, GIVE_UP_S
+from hopsight.ledger.etcd.calls import GIVE_UP_S
+from hopsight.ledger.etcd.repeats import ATTEMPT_S
 from hopsight_lab.sim.agenda import Agenda
 from hopsight_lab.sim.ledger import MemoryLedger
 from hopsight_lab.sim.links import Links

@@ -2,7 +2,6 @@
 
 import contextlib
 import math
-import queue
 import secrets
 import threading
 import time
@@ -15,6 +14,7 @@ from aetcd.rpc import rpc_pb2
 
 from hopsight.ledger.etcd.channels import (
     CallDenied,
+    CallExpired,
     CallFailed,
     CallRefused,
     CallTimedOut,
@@ -22,6 +22,7 @@ from hopsight.ledger.etcd.channels import (
     Connection,
     Credentials,
 )
+from hopsight.ledger.etcd.repeats import ATTEMPT_S, Repeats
 
 # The generated module builds its classes at import, so a type checker cannot see them.
 rpc: Any = rpc_pb2
@@ -31,10 +32,6 @@ Choice = tuple[Sequence[Message], Sequence[Message]]  # conditions, and what to 
 # etcd's default, which a cluster that someone else runs may well have, less the two that `Etcd.txn` adds.
 MAX_TXN_OPS = 128 - 2
 GIVE_UP_S = 2.0
-# A write that reached a paused leader is never refused, only unanswered, so the first waits are short.
-# Later ones are longer, so that stores that are merely slow are not sent it too often.
-# Two are sent after the longest election, since one of them may go to the silent store.
-ATTEMPT_S = (0.2, 0.2, 0.2, 0.3, 0.3, 0.3, 0.5)
 ELECTION_POLL_S = 0.025
 SILENT_S = 5.0  # then a connection is replaced: a proxy acknowledges what it is sent even if it has lost the far side
 LEASE_S = 2  # as long as a call is tried. etcd looks for expired leases twice a second
@@ -43,6 +40,7 @@ ABSENT_KEY = b"hopsight/nothing"  # never put
 # Clients act on the values under this, and write them back to every store. So each ends with a checksum.
 CHECKED = b"hopsight/checked/"
 GENERATION_KEY = CHECKED + b"generation"
+_WITHOUT_QUORUM = {"Maintenance/Status"}  # as is a serializable read. Their answers say nothing about other calls
 
 
 class LedgerUnavailable(Exception):
@@ -131,31 +129,14 @@ def _reply_type(request: Message) -> Any:
     return getattr(rpc, type(request).__name__.replace("Request", "Response"))
 
 
+@dataclass
 class _Try:
     """One sending of a request."""
 
-    def __init__(self, index: int, outcomes: "queue.SimpleQueue[_Try]") -> None:
-        self.index, self._outcomes, self._began_at = index, outcomes, time.monotonic()
-        self.reply: Message = None
-        self.error: Exception | None = None
-        self.took_s = 0.0
-
-    def make(self, member: Member, method: str, request: Message, timeout_s: float) -> None:
-        try:
-            self.reply = member.call(method, request, timeout_s)
-        except Exception as error:  # for the caller's thread
-            self.error = error
-        self.took_s = time.monotonic() - self._began_at
-        self._outcomes.put(self)
-
-    def await_any(self, wait_s: float) -> "_Try | None":
-        """Waits for this try, or an earlier one that is answered. None if `wait_s` after its start there is neither."""
-        with contextlib.suppress(queue.Empty):
-            while True:
-                ended = self._outcomes.get(timeout=max(0.0, self._began_at + wait_s - time.monotonic()))
-                if ended is self or not ended.error:
-                    return ended
-        return None
+    index: int
+    sent_at: float
+    reply: Message = None
+    error: Exception | None = None
 
 
 class Etcd:
@@ -166,41 +147,67 @@ class Etcd:
         self.members = [Member(address, tls) for address in addresses]
         self.seen: dict[bytes, int] = {}  # for each generation of the ledger, the last revision that an answer had
         self._preferred, self._seeing = 0, threading.Lock()
-        self._is_slow = False  # the last answer took longer than a first try waits
+        self._repeats, self._news = Repeats(), threading.Condition()  # which guards it, and tells of each try's end
 
     def call(self, method: str, request: Message) -> Message:
-        """Calls the members in turn until one answers. Once a try has gone unanswered, each runs in a thread and may
-        still answer after the next has been sent."""
-        give_up_at, index, timeouts, problem = time.monotonic() + GIVE_UP_S, self._preferred, 0, ""
-        outcomes = queue.SimpleQueue[_Try]()
-        while (left_s := give_up_at - time.monotonic()) > 0:
-            wait_s, latest = min(left_s, ATTEMPT_S[min(timeouts, len(ATTEMPT_S) - 1)]), _Try(index, outcomes)
-            if timeouts or self._is_slow:
-                arguments = self.members[index], method, request, left_s
-                threading.Thread(target=latest.make, args=arguments, name="ledger-call", daemon=True).start()
+        """Calls the members in turn until one answers: see `repeats`. Once a try has gone unanswered, each runs in a
+        thread and may still answer after the next has been sent."""
+        give_up_at, index, problem = time.monotonic() + GIVE_UP_S, self._preferred, ""
+        tries, is_prompt = list[_Try](), self._repeats.is_prompt
+        while (left_s := give_up_at - (now := time.monotonic())) > 0:
+            tries.append(latest := _Try(index, now))
+            if is_prompt:
+                self._make(latest, method, request, min(left_s, ATTEMPT_S[0]))
             else:
-                latest.make(self.members[index], method, request, wait_s)
-            ended = latest.await_any(wait_s)
+                arguments = latest, method, request, left_s
+                threading.Thread(target=self._make, args=arguments, name="ledger-call", daemon=True).start()
+            ended = self._await(tries, give_up_at)
             if ended and not ended.error:
-                self._preferred, self._is_slow = ended.index, ended.took_s > ATTEMPT_S[0]
+                self._preferred = ended.index
                 return ended.reply
-            error = (
-                ended.error if ended else CallTimedOut(f"{self.members[index].address}: no answer in {wait_s:.2g} s")
-            )
-            if isinstance(error, CallTooLarge):
-                raise RequestTooLarge(f"that is too large for the ledger, so ask for less at a time ({error})")
-            if isinstance(error, CallDenied):
-                raise NotPermitted(f"etcd must let our certificate's name read and write hopsight/ ({error})")
-            if error and not isinstance(error, CallFailed):
-                raise error
-            if not (problem and wait_s == left_s):  # a last try that is cut short would hide the true reason
-                problem = str(error)
-            index = self._preferred = (index + 1) % len(self.members)
-            if isinstance(error, CallTimedOut):
-                timeouts += 1
-            else:
+            if ended:
+                _raise_if_final(ended.error)
+                index = self._preferred = (index + 1) % len(self.members)
+                problem = str(ended.error)
                 time.sleep(ELECTION_POLL_S)
+            else:
+                waited_s = time.monotonic() - latest.sent_at
+                if not problem or waited_s >= ATTEMPT_S[0]:  # a last try that is cut short would hide the true reason
+                    problem = f"{self.members[index].address}: no answer in {waited_s:.2g} s"
+                index, is_prompt = self._preferred, False
         raise LedgerUnavailable(f"no quorum of the ledger answered in {GIVE_UP_S:g} s; last, {problem}")
+
+    def _make(self, attempt: _Try, method: str, request: Message, timeout_s: float) -> None:
+        try:
+            attempt.reply = self.members[attempt.index].call(method, request, timeout_s)
+        except Exception as error:  # for the caller's thread
+            attempt.error = error
+        with self._news:
+            if not attempt.error and not getattr(request, "serializable", False) and method not in _WITHOUT_QUORUM:
+                self._repeats.note_commit(attempt.sent_at, time.monotonic())
+                self._preferred = attempt.index
+            elif attempt.error and not isinstance(attempt.error, CallTimedOut):
+                self._repeats.note_refusal()
+            self._news.notify_all()
+
+    def _await(self, tries: Sequence[_Try], give_up_at: float) -> _Try | None:
+        """Waits for any try's answer, or the last one's refusal. None once it is time to give up, or to repeat the call
+        at the preferred member."""
+        latest = tries[-1]
+        with self._news:
+            while not (ended := next((each for each in tries if each.reply is not None), None)):
+                if latest.error and not isinstance(latest.error, CallTimedOut):
+                    return latest
+                now, due_at = time.monotonic(), self._repeats.due_at(latest.sent_at)
+                if now >= give_up_at:
+                    return None
+                if now >= due_at:
+                    if not self._repeats.is_overtaken(latest.sent_at):
+                        self._preferred = (self._preferred + 1) % len(self.members)
+                    self._repeats.note_repeat(latest.sent_at, now)
+                    return None
+                self._news.wait(min(due_at, give_up_at) - now)
+            return ended
 
     def deadline(self) -> Message:
         """An operation that makes etcd refuse its whole transaction from LEASE_S after now, whoever held it up.
@@ -272,6 +279,18 @@ class Etcd:
     def close(self) -> None:
         for member in self.members:
             member.close()
+
+
+def _raise_if_final(error: Exception | None) -> None:
+    """Raises unless another member, or a later try, may do better."""
+    if isinstance(error, CallTooLarge):
+        raise RequestTooLarge(f"that is too large for the ledger, so ask for less at a time ({error})")
+    if isinstance(error, CallDenied):
+        raise NotPermitted(f"etcd must let our certificate's name read and write hopsight/ ({error})")
+    if isinstance(error, CallExpired):
+        raise LedgerUnavailable(f"the ledger took over {LEASE_S} s for a write, which is its deadline")
+    if error and not isinstance(error, CallFailed):
+        raise error
 
 
 def with_checksum(value: bytes) -> bytes:

@@ -49,6 +49,10 @@ class CallTooLarge(CallRefused):
     """Every member would refuse it, every time."""
 
 
+class CallExpired(CallRefused):
+    """Its lease has run out. It takes a commit to find that, and would at every repeat."""
+
+
 class CallDenied(CallRefused):
     """Our user's role does not allow it."""
 
@@ -102,6 +106,8 @@ class Connection:
                 raise CallTooLarge(error.details()) from error
             if error.details() == "etcdserver: permission denied":
                 raise CallDenied(f"{self._address}: {error.details()}") from error
+            if error.details() == "etcdserver: requested lease not found":
+                raise CallExpired(f"{self._address}: {error.details()}") from error
             failure = CallRefused if (error.details() or "").startswith("etcdserver:") else CallFailed
             raise failure(f"{self._address}: {error.details()}") from error
         except ValueError as error:  # it was closed
