@@ -40,7 +40,7 @@ ABSENT_KEY = b"hopsight/nothing"  # never put
 # Clients act on the values under this, and write them back to every store. So each ends with a checksum.
 CHECKED = b"hopsight/checked/"
 GENERATION_KEY = CHECKED + b"generation"
-_WITHOUT_QUORUM = {"Maintenance/Status"}  # as is a serializable read. Their answers say nothing about other calls
+_COMMITS = "KV/Txn", "Lease/LeaseGrant"  # a store answers the other calls by itself, even without a quorum
 
 
 class LedgerUnavailable(Exception):
@@ -183,7 +183,7 @@ class Etcd:
         except Exception as error:  # for the caller's thread
             attempt.error = error
         with self._news:
-            if not attempt.error and not getattr(request, "serializable", False) and method not in _WITHOUT_QUORUM:
+            if not attempt.error and method in _COMMITS:
                 self._repeats.note_commit(attempt.sent_at, time.monotonic())
                 self._preferred = attempt.index
             elif attempt.error and not isinstance(attempt.error, CallTimedOut):
