@@ -78,6 +78,7 @@ def run(config: Config, name: str) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with ExitStack() as stack:
         ledger = stack.enter_context(closing(Ledger(config, node=name)))
+        ledger.refuse_if_foreign()
         history = stack.enter_context(closing(History(config, ledger)))
         tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology), expiries)
         gnmi = SwitchWatch(config.gnmi, tracker.fabric) if config.gnmi else None

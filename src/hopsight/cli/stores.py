@@ -96,6 +96,7 @@ def note_restore(config_file: ConfigFile, after_probe: AfterProbe = None) -> Non
 
     from hopsight.base.records import LostWrites, epoch_of
     from hopsight.ledger.client import Ledger, LedgerUnavailable
+    from hopsight.ledger.cluster_mark import take_over
     from hopsight.ledger.rollback import note_loss
     from hopsight.ledger.store.backup import RESTORED
 
@@ -103,6 +104,7 @@ def note_restore(config_file: ConfigFile, after_probe: AfterProbe = None) -> Non
     known = epoch_of(_required(_last_known_probe(config, after_probe)))
     with closing(Ledger(config)) as ledger:
         try:
+            take_over(config)
             controls, applied = ledger.read_controls(), ledger.read_applied()
             last = note_loss(ledger.etcd, LostWrites(text=RESTORED, by_operator=True), known, may_have_grown=True)
         except LedgerUnavailable as error:
@@ -170,7 +172,7 @@ def adopt_archive(config_file: ConfigFile) -> None:
             present = {segment.owner for segment in archive.segments()} | {
                 *alert_files.owners_by_name(archive).values()
             }
-            owners.adopt(ledger.etcd, others := present - owners.owned_ids(ledger.etcd))
+            others = owners.adopt(ledger.etcd, present)
         except LedgerUnavailable as error:
             typer.echo(str(error), err=True)
             raise typer.Exit(1) from error

@@ -15,6 +15,7 @@ import structlog
 
 from hopsight.base.config import Config
 from hopsight.base.controls import Applied, Change, Controls
+from hopsight.base.inputs import BadInput
 from hopsight.base.records import (
     AlertEvent,
     Coverage,
@@ -29,6 +30,7 @@ from hopsight.base.records import (
 )
 from hopsight.base.repairs import DelayReport, Verification
 from hopsight.ledger import admission, codec, controls, epochs, keys, lent
+from hopsight.ledger.cluster_mark import ForeignLedger, MarkedEtcd
 from hopsight.ledger.etcd.calls import (
     Choice,
     Etcd,
@@ -88,8 +90,9 @@ class Ledger:
 
     def __init__(self, config: Config, least_epoch: Callable[[], int] = int, node: str = "") -> None:
         """A prober's `least_epoch` is `epochs.by_calendar`. A `node` gives its name, to be a `controls.Witness`."""
-        self.etcd = Etcd(config.etcd_endpoints, credentials(config.security.tls))
         founding = config.state_dir / node / "founding" if node in config.apis else None
+        tls = credentials(config.security.tls)
+        self.etcd = MarkedEtcd(config, tls, bool(node), founding) if config.etcd else Etcd(config.etcd_endpoints, tls)
         reached = founding.with_name("reached") if founding and config.etcd else None
         self.rollbacks = Rollbacks(self.etcd, founding, reached)
         self.controls = controls.ControlStore(self.etcd, controls.Witness.of(config, node))
@@ -105,6 +108,16 @@ class Ledger:
 
     def close(self) -> None:
         self.etcd.close()
+
+    def refuse_if_foreign(self) -> None:
+        """Raises BadInput if etcd is seen to hold another cluster's ledger."""
+        try:
+            if isinstance(self.etcd, MarkedEtcd):
+                self.etcd.refuse_if_foreign()
+        except ForeignLedger as refusal:
+            raise BadInput(str(refusal)) from refusal
+        except LedgerUnavailable:  # each call looks again
+            pass
 
     def new_epoch(self, prober: str, used_up: int = 0) -> int:
         """Gives a prober an epoch that no prober has had. The prober's earlier epochs can commit no more intents.

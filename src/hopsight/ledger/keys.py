@@ -76,6 +76,7 @@ CONTROLS_REPEAT = CONTROLS + b"-repeat/"  # a digest -> the last Change that ask
 RULES_IN_DOUBT = b"hopsight/rules-in-doubt/"  # itself put at a loss; node -> nothing, once it has looked for lost rules
 CONTROLS_STAMP = CHECKED + b"controls-stamp"  # that of the present Controls
 
+CLUSTER_MARK = b"hopsight/cluster/"  # a digest of a secret -> nothing: see cluster_mark.py
 MEMBER = b"hopsight/member/"  # name -> transport address
 COVERAGE = b"hopsight/coverage"  # the newest Coverage of the first cell
 CELL_COVERAGE = COVERAGE + b"/"  # cell -> that of each of the others

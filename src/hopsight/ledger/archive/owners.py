@@ -43,11 +43,18 @@ def owned_ids(etcd: Etcd) -> set[str]:
     return {keys.name_in(keys.OWNED_ID, entry.key) for entry in stored} or {UNSIGNED}
 
 
-def adopt(etcd: Etcd, owners: Collection[str]) -> None:
-    """Makes those ledgers' files this one's. Raises LedgerUnavailable."""
+def adopt(etcd: Etcd, owners: Collection[str]) -> set[str]:
+    """Makes those ledgers' files this one's, and returns the IDs that it did not own yet. Raises LedgerUnavailable."""
     own_id(etcd)
-    for owner in owners:
+    for owner in (others := {*owners} - owned_ids(etcd)):
         etcd.write(put(keys.named(keys.OWNED_ID, owner)))
+    return others
+
+
+def has_adopted(etcd: Etcd) -> bool:
+    """Whether the ledger has taken over files since it drew its own ID. Raises LedgerUnavailable."""
+    own, owned = etcd.read(get(keys.LEDGER_ID), get_under(keys.OWNED_ID, keys_only=True))
+    return any(entry.create_revision > drawn.create_revision for drawn in own for entry in owned)
 
 
 def reconcile(config: Config, etcd: Etcd, api: str) -> set[str]:
