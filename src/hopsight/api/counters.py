@@ -68,7 +68,7 @@ COUNTERS = {
 }
 
 # These go down as well as up.
-TIMES = {"started_at", "clock_at"}  # among a node's counters, in milliseconds by its own clock
+NOT_COUNTS = {"started_at", "clock_at", "topology_form"}  # the first two are in milliseconds, by the node's own clock
 GAUGES = {
     "load_percent": "The share of the time that a prober uses its core, or waits for one; near 100 it sheds headroom",
     "pace_percent": "The share of its planned unmarked probes that a prober sends; less while its wire is congested.",

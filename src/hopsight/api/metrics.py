@@ -13,7 +13,7 @@ from typing import Any, get_args
 from prometheus_client import ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from hopsight.api.counters import COUNTERS, GAUGES, TIMES
+from hopsight.api.counters import COUNTERS, GAUGES, NOT_COUNTS
 from hopsight.base.config import Config
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import Notice, Severity
@@ -89,7 +89,7 @@ class Scrape:
         for role, meanings in COUNTERS.items():
             of_role = {name: counters for (its_role, name), counters in counting.items() if its_role == role}
             # Known counters start at 0, or Prometheus would miss their first increase.
-            for counter in sorted(set(meanings).union(*of_role.values()) - TIMES):
+            for counter in sorted(set(meanings).union(*of_role.values()) - NOT_COUNTS):
                 values = {(name,): counters.get(counter, 0) for name, counters in of_role.items()}
                 family = gauges if counter in GAUGES else _counters
                 yield family(f"{role}_{counter}", (meanings | GAUGES).get(counter, counter), ("node",), values)

@@ -15,6 +15,7 @@ from hopsight.api.routes import ApiNode, AsOf, Node, problems
 from hopsight.api.topology_worker import TopologyWorker, WorkerFailed
 from hopsight.base.controls import Applied, Signed
 from hopsight.base.inputs import BadInput
+from hopsight.cluster.readable import beyond_first_form, in_first_form, nodes_behind
 from hopsight.ledger import applied
 from hopsight.ledger.client import Overtaken
 from hopsight.status.schema import AS_OF_HEADER, TopologyReport
@@ -88,6 +89,7 @@ def _built(node: ApiNode, text: IO[bytes], suffix: str) -> Fabric:
 
 def _apply(node: ApiNode, new: Fabric, signed: Signed, allow_removals: bool, as_of: int) -> TopologyReport:
     filed, running = node.tracker.filed, node.fabric
+    new, signed = _for_running_nodes(node, new, signed)
     since, replaced = node.ledger.revision_at(as_of), [running.fingerprint, filed]
     before = _last_applied(node) or running
     if not allow_removals:
@@ -96,6 +98,26 @@ def _apply(node: ApiNode, new: Fabric, signed: Signed, allow_removals: bool, as_
     if last := applied.apply(node.ledger.etcd, new, signed, replaced, since, after):
         return _report(node, last)
     raise Overtaken("somebody has applied another topology meanwhile: see `hopsight topology show`, and ask again")
+
+
+def _for_running_nodes(node: ApiNode, new: Fabric, signed: Signed) -> tuple[Fabric, Signed]:
+    """The topology in a form that every node can read, or else 409. The ledger's last views say which nodes run, since
+    an api node that has just started has no picture yet."""
+    if not (beyond := beyond_first_form(new)) and in_first_form(new) is new:
+        return new, signed
+    published = node.ledger.read_coverage()[0]
+    views = [view for view in (published.view, *published.others.values()) if view]
+    behind = {
+        name for it in views for name in nodes_behind(it.nodes, node.tracker.fabric_of(it.topology) or node.fabric)
+    }
+    if not behind:
+        return new, signed
+    earlier = f"{min(behind)} runs an earlier release"
+    if beyond:
+        cure = f"which may not read a topology with {' and '.join(beyond)}. Upgrade every node first"
+        raise HTTPException(409, f"nothing was applied, since {earlier}, {cure}")
+    lacks = f"stored without its unprobed ports and addresses, since {earlier}: apply it again after the upgrade"
+    return in_first_form(new), signed.model_copy(update={"note": "; ".join(filter(None, (signed.note, lacks)))})
 
 
 def _last_applied(node: ApiNode) -> Fabric | None:

@@ -11,7 +11,7 @@ from rich.console import Console
 from rich.status import Status as Spinner
 from rich.text import Text
 
-from hopsight.api.counters import TIMES
+from hopsight.api.counters import NOT_COUNTS
 from hopsight.base.records import AlertEvent, Notice, Part
 from hopsight.base.repairs import Work
 from hopsight.cli.tables import printable
@@ -253,7 +253,9 @@ def show_status(status: Status) -> None:
         say(f"  {obstacle}")
     say("switches: ", Text(", ").join(Text.assemble(f"{n} ", _state(state)) for state, n in status.coverage.items()))
     for node, counters in sorted(status.nodes.items()):
-        counts = (f"{value:,.0f} {name.replace('_', ' ')}" for name, value in counters.items() if name not in TIMES)
+        counts = (
+            f"{value:,.0f} {name.replace('_', ' ')}" for name, value in counters.items() if name not in NOT_COUNTS
+        )
         say(f"{node}: {', '.join(counts) or 'standing by'}")
 
 

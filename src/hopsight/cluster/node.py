@@ -19,6 +19,7 @@ from hopsight.base.config import Config
 from hopsight.cluster.fetcher import Fetcher
 from hopsight.cluster.liveness import LedgerContact
 from hopsight.cluster.messages import PROBER
+from hopsight.cluster.readable import FORM, FORM_COUNTER
 from hopsight.cluster.rollout import Rollout
 from hopsight.cluster.running_topology import RunningTopology
 from hopsight.cluster.split import Split
@@ -176,6 +177,7 @@ class Node:
         The node changes to a new topology once it has `finished`: by default, when no prober is left on the old one.
         """
         counters["started_at"] = int(time.time() * 1000)
+        counters[FORM_COUNTER] = FORM
         self.transport.counters = counters
         if not self._served:
             gc.freeze()  # or each full collection would walk the topology's millions of objects
