@@ -13,6 +13,7 @@ from hopsight.ledger import keys
 from hopsight.ledger.etcd.calls import Member
 from hopsight.ledger.etcd.channels import CallTimedOut
 from hopsight.ledger.store import advice, backup, database
+from hopsight.ledger.store.advice import ask_about_disks, ask_for_advice
 from hopsight.ledger.store.disks import Copy
 from hopsight.ledger.store.wal import read_log
 
@@ -128,6 +129,16 @@ def test_a_store_whose_disk_hangs_reads_as_down_until_it_answers(stores, tmp_pat
         stores.await_serving()
     finally:
         os.close(reader)
+
+
+def test_a_store_whose_disk_hangs_is_named_and_nobody_is_told_to_start_it(stores, tmp_path):
+    os.mkfifo(pipe := tmp_path / "pipe")
+    pipe.rename(stores.config.state_dir / "store-2/pulse")
+    named = "store-2 is running, but its disk hangs"
+    stores.eventually(lambda: any(named in trouble for trouble in ask_about_disks(stores.config)))
+    stores.supervisor.kill("store-0", "store-1")
+    stores.supervisor.start("store-0", "store-1")
+    stores.eventually(lambda: "get its disk to answer" in (ask_for_advice(stores.config) or ""))
 
 
 @pytest.mark.parametrize("hung", ["store-0", "store-1", "store-2"])

@@ -1,5 +1,6 @@
 """Why the stores have no quorum, and which command a person should run. For the guards' logs and for the page."""
 
+from collections.abc import Collection
 from functools import partial
 
 from hopsight.base.config import Config
@@ -17,10 +18,10 @@ Refusals = dict[str, str]  # by store: why TLS with it fails
 
 def ask_for_advice(config: Config) -> str | None:
     """Asks the guards what to do about a lost quorum. None if the trouble may as well be this client's own."""
-    reports, refusals = _ask_all(config)
+    reports, refusals, hung = _ask_all(config)
     are_up = [report.is_up for report in rules.heard(reports).values()]
     has_no_quorum = are_up and sum(are_up) < rules.majority(reports)
-    return what_to_do(reports, config, refusals) if has_no_quorum else _about_tls(refusals)
+    return what_to_do(reports, config, refusals, hung) if has_no_quorum else _about_tls(refusals)
 
 
 def ask_about_tls(config: Config) -> str | None:
@@ -29,13 +30,18 @@ def ask_about_tls(config: Config) -> str | None:
 
 
 def ask_about_disks(config: Config) -> list[str]:
-    return sickness.disk_troubles(_ask_all(config)[0], config.archive.min_free_mb)
+    reports, _, hung = _ask_all(config)
+    return sickness.disk_troubles(reports, config.archive.min_free_mb, hung)
 
 
-def _ask_all(config: Config) -> tuple[Reports, Refusals]:
-    context, refusals = tls.calling(config.security.tls), Refusals()
-    guards = {name: store.guard.reach for name, store in config.stores.items()}
-    return {name: ask(at, context, partial(refusals.__setitem__, name)) for name, at in guards.items()}, refusals
+def _ask_all(config: Config) -> tuple[Reports, Refusals, list[str]]:
+    """The last are the stores whose disks hang."""
+    context, refusals, hung = tls.calling(config.security.tls), Refusals(), list[str]()
+    reports = {
+        name: ask(store.guard.reach, context, partial(refusals.__setitem__, name), partial(hung.append, name))
+        for name, store in config.stores.items()
+    }
+    return reports, refusals, hung
 
 
 def _about_tls(refusals: Refusals) -> str | None:
@@ -43,7 +49,7 @@ def _about_tls(refusals: Refusals) -> str | None:
     return f"{stores}; check the machines' clocks, or {RENEW} the nodes" if refusals else None
 
 
-def what_to_do(reports: Reports, config: Config, refusals: Refusals | None = None) -> str:
+def what_to_do(reports: Reports, config: Config, refusals: Refusals | None = None, hung: Collection[str] = ()) -> str:
     """Advice for the operator while there is no quorum. A store with which TLS fails passes for a lost one, and a disk
     on which etcd fails for lack of room for a damaged one. The cures for those would lose writes."""
     if refusals:
@@ -51,17 +57,22 @@ def what_to_do(reports: Reports, config: Config, refusals: Refusals | None = Non
     needed_mb = max(config.archive.min_free_mb, LOG_BYTES >> 20)
     short = [name for name, report in rules.heard(reports).items() if report.free_mb < needed_mb]
     if not short:
-        return why_waiting(reports)
+        return why_waiting(reports, hung)
     room = f"less than {needed_mb} MB of disk is free on {', '.join(short)}"
-    return f"{why_waiting(reports)}; also, {room}" if rules.unheard(reports) else f"no quorum: {room}; first make room"
+    return (
+        f"{why_waiting(reports, hung)}; also, {room}"
+        if rules.unheard(reports)
+        else f"no quorum: {room}; first make room"
+    )
 
 
-def why_waiting(reports: Reports) -> str:
+def why_waiting(reports: Reports, hung: Collection[str] = ()) -> str:
     stores, disks = rules.heard(reports), rules.copies(reports)
     if silent := rules.unheard(reports):
+        cure = "get its disk to answer" if {*silent} <= {*hung} else "start it"
         return (
             f"no quorum: waiting for {', '.join(silent)}, which may hold the newest writes; "
-            f"start it, or if its disk is lost for good, run {_give_up(silent)} on another store's machine"
+            f"{cure}, or if its disk is lost for good, run {_give_up(silent)} on another store's machine"
         )
     if len(stores) < rules.majority(reports):
         absent = ", ".join(name for name in reports if name not in stores)

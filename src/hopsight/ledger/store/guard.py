@@ -142,7 +142,7 @@ class Guard:
 
     def _report_for_others(self) -> Report | None:
         """This guard's report, or None while its disk hangs. A store whose disk hangs can neither serve nor stop.
-        Silent, it reads as down, and can be given up."""
+        Without a report it reads as down, and can be given up."""
         was_told, self._told_of_hang = self._told_of_hang, (hangs := self._pulse.has_stopped)
         if hangs and not was_told:
             log.error(f"the disk has left a write unanswered for {HUNG_S:g} s", folder=str(self._disks.folder))

@@ -22,6 +22,7 @@ ANSWER_S = 0.5
 QUESTION_S = ANSWER_S / 2  # a caller of an older version waits for the line to close
 LONG_ANSWER_S = 10.0  # chosen: many times what it takes to read a whole log
 MAX_REPORT_BYTES = 16_384
+DISK_HANGS = b"my disk hangs\n"  # in place of a report, so that the store still reads as down
 
 Questions = Mapping[str, Callable[..., object]]
 
@@ -29,7 +30,7 @@ Questions = Mapping[str, Callable[..., object]]
 def serve_reports(
     address: str, tls: ssl.SSLContext | None, report: Callable[[], Report | None], questions: Questions
 ) -> None:
-    """Serves reports from a thread, until the process ends. Without a report, nothing is answered."""
+    """Serves reports from a thread, until the process ends. There is no report while the disk hangs."""
 
     class Answer(socketserver.BaseRequestHandler):
         def handle(self) -> None:
@@ -37,6 +38,7 @@ def serve_reports(
             self.request.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             with tls.wrap_socket(self.request, server_side=True) if tls else self.request as connection:
                 if not (told := report()):
+                    connection.sendall(DISK_HANGS)
                     return
                 connection.sendall(told.model_dump_json().encode() + b"\n")
                 connection.settimeout(QUESTION_S)
@@ -67,12 +69,17 @@ def _connect(address: str, tls: ssl.SSLContext | None) -> socket.socket:
 
 
 def ask(
-    address: str, tls: ssl.SSLContext | None = None, on_refusal: Callable[[str], object] = lambda _: None
+    address: str,
+    tls: ssl.SSLContext | None = None,
+    on_refusal: Callable[[str], object] = lambda _: None,
+    on_hang: Callable[[], object] = lambda: None,
 ) -> Report | None:
     """`on_refusal` hears why, if the guard is running and one side does not accept the other's certificate."""
     try:
         with _connect(address, tls) as connection, connection.makefile("rb") as file:
-            return Report.model_validate_json(file.readline(MAX_REPORT_BYTES))
+            if (line := file.readline(MAX_REPORT_BYTES)) != DISK_HANGS:
+                return Report.model_validate_json(line)
+            on_hang()
     except ssl.SSLCertVerificationError as error:
         on_refusal(f"its certificate is not accepted: {error.verify_message}")
     except ssl.SSLError as error:

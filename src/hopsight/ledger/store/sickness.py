@@ -3,6 +3,8 @@
 The ledger needs only a majority, so one sick store costs nothing: it gives up the lead, or leaves the quorum.
 """
 
+from collections.abc import Iterable
+
 from hopsight.ledger.store.rules import Report, Reports, heard, majority
 from hopsight.ledger.store.wal import LOG_BYTES
 
@@ -41,10 +43,11 @@ def better_leader(reports: Reports, me: str) -> str | None:
     return best if stores[me].sync_ms >= max(SLOW_SYNC_MS, CONTRAST * stores[best].sync_ms) else None
 
 
-def disk_troubles(reports: Reports, min_free_mb: int) -> list[str]:
+def disk_troubles(reports: Reports, min_free_mb: int, hung: Iterable[str] = ()) -> list[str]:
     """A sentence for each store whose disk needs a person, now or soon."""
     sentences = (_disk_trouble(name, report, min_free_mb) for name, report in heard(reports).items())
-    return [sentence for sentence in sentences if sentence]
+    hanging = (f"{name} is running, but its disk hangs, so it counts as down; repair or replace that" for name in hung)
+    return [*hanging, *filter(None, sentences)]
 
 
 def _disk_trouble(name: str, report: Report, min_free_mb: int) -> str | None:
