@@ -26,7 +26,7 @@ outcomes costs one more read. A watch is now only the cue for a read, since what
 a follower one read later, and waits for that read to move on if its store is paused.
 
 **Limits.** A reader that had not yet read the lost writes is told only if some node noticed the loss. An acknowledgement that
-gives `seq` without `at` can still take a new alert with that `seq`.
+gives `seq` without `at` is [now refused](LEDG7.md).
 
 **Attacked.** An api node was paused, with a long poll on each feed, across two restores some seconds apart: both polls got 410 with the
 right `went_back`. Two outages that lost nothing gave no 410 and noted no loss. Cursors from an older ledger stayed good. A flipped bit in a

@@ -60,3 +60,9 @@ def test_turns_that_compute_take_only_their_share_of_the_time(monkeypatch):
     with ThreadPoolExecutor() as pool:  # this thread may have a browser's event loop
         ends = pool.submit(asyncio.run, ask_without_a_pause()).result()
     assert round(ends[4], 3) == 0.5 and abs(ends[-1] - (10 - turns.BURST_S) / 0.2) < 0.5
+
+
+def test_the_list_of_switches_waits_for_no_reader_of_the_outcomes():
+    (route,) = (route for route in routes.router.routes if route.path == "/switches")
+    queues = [cell.cell_contents for each in route.dependencies for cell in each.dependency.__closure__]
+    assert queues and not {turns.PAGES, turns.NEWEST_PAGES} & {*queues}

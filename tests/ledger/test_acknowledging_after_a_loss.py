@@ -4,9 +4,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from hopsight.base.records import LostWrites
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.client import LedgerUnavailable
-from hopsight.ledger.history import NotOpen
+from hopsight.ledger.history import NotOpen, SeqUsedAgain
+from hopsight.ledger.rollback import note_loss
 
 pytestmark = pytest.mark.cluster
 
@@ -35,3 +37,12 @@ def test_positions_that_were_used_again_are_read_again(stores):
     assert stores.ledger.append_alert(firing)
     before_the_loss = AlertState().followed_by([stores.alert("tor-0", 1)])
     assert stores.history().alert_state(before_the_loss).open == {"tor-1"}
+
+
+def test_after_a_loss_a_seq_alone_takes_no_alert(stores):
+    history, firing = stores.history(), stores.alert("tor-0", 1)
+    note_loss(stores.ledger.etcd, LostWrites(text="restored"))
+    assert stores.ledger.append_alert(firing)
+    with pytest.raises(SeqUsedAgain):
+        history.acknowledge("tor-0", "ada", seq=1)
+    assert history.acknowledge("tor-0", "ada", seq=1, at=firing.at).state == "acknowledged"

@@ -50,6 +50,10 @@ RETRY_PAUSE_S, DENIED_PAUSE_S = 0.1, 1.0
 NO_ALERT_SEQ = 2**62  # which leaves it to the API to say why nothing can be acknowledged
 # Seals never stop coming, so a follower that did not rest would cost the API a request for each.
 OUTCOME_REST_S = 0.4
+OUTCOMES = "/feeds/outcomes"
+MOST_REQUEST_BYTES = 63 << 10  # derived: an api node takes 64 kB, with the headers
+LONG_BODIES = "/topology", "/labels/"  # it takes more if these are put
+TOO_LONG = "that is too long for one request: an api node takes 64 kB, so ask for less at a time"
 MEDIA_TYPES = "application/json", arrow.MEDIA_TYPE
 
 
@@ -241,7 +245,7 @@ class Client:
         selection = {"sample": sample, "partition": partition, "partitions": partitions, "ranges": sample == 1}
         query = {"cursor": cursor, "wait_s": wait_s, **selection}
         try:
-            reply = self.ask("GET", "/feeds/outcomes", BULK_PATIENCE_S, wait_s, params=query)
+            reply = self.ask("GET", OUTCOMES, BULK_PATIENCE_S, wait_s, params=query)
         except Lost as hole:
             if on_hole is None:
                 raise
@@ -330,7 +334,8 @@ class Client:
         **request: Any,
     ) -> httpx.Response:
         """The first answer that is `good`, or else any. `wait_s` is how long it is due to take."""
-        patience_s = self._stretched_s.pop(path, patience_s)
+        _refuse_if_too_long(method, path, request)
+        least_s, patience_s = patience_s, self._stretched_s.pop(path, patience_s)
         first, second_best, denial, problems = self._preferred, None, None, {}
         tries = [((first + turn) % len(self._urls), patience_s) for turn in range(len(self._urls))]
         silent_s, is_token_good = 0.0, False
@@ -355,6 +360,8 @@ class Client:
                 problems[node] = "its answer is not an API node's"  # a proxy's login page, say
             elif good(reply):
                 self._preferred = node
+                if least_s < (needed_s := 2 * (reply.elapsed.total_seconds() - wait_s)) and path == OUTCOMES:
+                    self._stretched_s[path] = min(needed_s, MAX_PATIENCE_S)  # or the next page would be made in vain
                 return reply
             else:
                 second_best = reply
@@ -365,6 +372,14 @@ class Client:
         if denial is not None and not is_token_good and not 0 < silent_s < SLOW_PATH_PATIENCE_S:
             raise Denied(denial)
         raise ApiUnavailable("; ".join(f"{self._urls[node]}: {problem}" for node, problem in problems.items()))
+
+
+def _refuse_if_too_long(method: str, path: str, request: dict[str, Any]) -> None:
+    """An api node hangs up on such a request, which would read as a failure of that node."""
+    is_body_counted = "json" in request and not (method == "PUT" and path.startswith(LONG_BODIES))
+    body = httpx.Request(method, "/", json=request["json"]).content if is_body_counted else b""
+    if len(path) + len(str(httpx.QueryParams(request.get("params")))) + len(body) > MOST_REQUEST_BYTES:
+        raise BadInput(TOO_LONG)
 
 
 def _url_of(address: str, token: str | None, authority: Path | None) -> str:

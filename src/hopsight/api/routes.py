@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Annotated, Any
 
+from anyio import from_thread
 from anyio.to_thread import run_sync
 from fastapi import APIRouter, Depends, FastAPI, HTTPException, Path, Query, Request, Response
 from fastapi.exceptions import RequestValidationError
@@ -47,7 +48,7 @@ from hopsight.ledger.archive.files import Hole
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import UNDATED, Ledger, LedgerUnavailable, Overtaken
 from hopsight.ledger.etcd.calls import RequestTooLarge
-from hopsight.ledger.history import History, NotOpen
+from hopsight.ledger.history import History, NotOpen, SeqUsedAgain
 from hopsight.ledger.lineage import CURSOR_PATTERN, BadCursor, Lineage, WentBack
 from hopsight.ledger.outcomes import Selection
 from hopsight.notify.notifier import Notifier
@@ -80,6 +81,7 @@ _STATUS_CODES = {
     Overtaken: 409,
     BadCursor: 410,
     Hole: 410,
+    SeqUsedAgain: 428,
 }
 _MEANINGS = {
     400: "A sample, a partition, a time or a pattern makes no sense; or the request asks for too much.",
@@ -409,11 +411,13 @@ async def outcome_feed(
     await node.outcome_feed.await_outcomes(cursor, wait_s)
     queue = NEWEST_PAGES if await node.outcome_feed.is_keeping_up(cursor) else PAGES
     async with queue.turn(request):
-        return await run_sync(node.history.in_one_generation, partial(_outcome_page, node.history, cursor, selection))
+        make = partial(_outcome_page, node.history, request, cursor, selection)
+        return await run_sync(node.history.in_one_generation, make)
 
 
-def _outcome_page(history: History, cursor: str, selection: Selection, lineage: Lineage) -> Response:
-    page = history.outcomes(history.cursors.position(lineage, "seals", cursor), selection)
+def _outcome_page(history: History, request: Request, cursor: str, selection: Selection, lineage: Lineage) -> Response:
+    check_reader = partial(from_thread.run, _drop_if_abandoned, request)
+    page = history.outcomes(history.cursors.position(lineage, "seals", cursor), selection, check_reader)
     reached = history.cursors.cursor(lineage, "seals", page.cursor)
     headers = {arrow.CURSOR_HEADER: reached, arrow.CAUGHT_UP_HEADER: "false" if page.more else "true"}
     return Response(arrow.encode(page.table), headers=headers, media_type=arrow.MEDIA_TYPE)

@@ -6,7 +6,7 @@ uses them again, so the API's cursors also name a generation: see `lineage`, and
 """
 
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import takewhile
@@ -22,11 +22,12 @@ from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.alerts.summaries import between
 from hopsight.ledger.archive import parquet
 from hopsight.ledger.archive.alert_files import AlertFiles
-from hopsight.ledger.archive.files import Hole
+from hopsight.ledger.archive.files import Hole, Segment
 from hopsight.ledger.archive.index import ArchiveIndex, Expired
 from hopsight.ledger.archive.timed_reads import TimedReads
 from hopsight.ledger.backlog import Backlog, Order, Trimmed
 from hopsight.ledger.client import ALERTS_PER_READ, Ledger
+from hopsight.ledger.decoded import DecodedSeals
 from hopsight.ledger.etcd.calls import get, times_written
 from hopsight.ledger.etcd.watch import KeyWatch
 from hopsight.ledger.lineage import BadCursor, Feed, Lineage
@@ -39,6 +40,7 @@ PAGE_SEALS = 1024
 PAGE_EXCEPTIONS = 3_000_000
 # Chosen: on a busy node, a page with so many ends after so long. One that its client gave up on is made in vain.
 SLOW_PAGE_EXCEPTIONS, PAGE_S = 300_000, 0.4
+CHECK_READER_S = 0.05  # chosen: how often a page that is being made looks whether its reader has gone
 CACHED_FILES = 2  # a feed that catches up reads one file over several pages
 EVERYTHING = Selection()
 NO_ALERTS = AlertState()
@@ -48,6 +50,10 @@ Answer = TypeVar("Answer")
 
 class NotOpen(Exception):
     """There is no such open alert to acknowledge."""
+
+
+class SeqUsedAgain(Exception):
+    """The ledger has lost writes, so a `seq` alone may be that of an event which is gone."""
 
 
 @dataclass(frozen=True)
@@ -71,7 +77,7 @@ class History:
         self._index = ArchiveIndex(config, ledger.etcd)
         self._file = TimedReads(self._index.read, CACHED_FILES)
         self.alert_reader = AlertReader(ledger, AlertFiles(self._index))
-        self._backlog = Backlog(ledger.etcd)
+        self._backlog, self._decoded = Backlog(ledger.etcd), DecodedSeals()
         self._watch = KeyWatch(ledger.etcd, keys.ALERT)
         self.cursors = witnesses.Cursors(self._witness_at if config.etcd else None)
 
@@ -161,12 +167,17 @@ class History:
                 raise NotOpen(f"the alert on {switch} has {how} since event {seq}")
             if alert.acknowledgement:
                 return alert.acknowledgement
+            if seq is not None and at is None and known.lineage.last_loss:
+                raise SeqUsedAgain("the ledger has gone back, and uses a `seq` again: give that event's `at` too")
             event = alert.claim.acknowledged(alert.last.seq + 1, time.time(), by, note)
             if self._ledger.append_alert(event, known.lineage.current.id):
                 return event
 
-    def outcomes(self, cursor: int = 0, selection: Selection = EVERYTHING) -> OutcomePage:
-        """A page of the outcomes after the cursor.
+    def outcomes(
+        self, cursor: int = 0, selection: Selection = EVERYTHING, check_reader: Callable[[], object] = int
+    ) -> OutcomePage:
+        """A page of the outcomes after the cursor. `check_reader` is called now and then, and may end the work by
+        raising.
 
         Raises Hole if what follows the cursor is lost. The feed goes on from the cursor `hole.last`.
         """
@@ -175,7 +186,7 @@ class History:
             if not 0 <= cursor <= order.last:
                 raise BadCursor(f"cursor {cursor} is outside the feed, which ends at {order.last}")
             try:
-                return self._page(cursor, order, selection)
+                return self._page(cursor, order, selection, check_reader)
             except Trimmed:
                 continue
 
@@ -206,15 +217,18 @@ class History:
             if position > order.trimmed:
                 return witnesses.of_batch(order.batches_after(position - 1, 1)[0])
             if (segment := next(self._index.segments(position, per_read=1), None)) and segment.first <= position:
-                seals = parquet.seals_from(self._file(segment), position - segment.first)
-                return witnesses.of_batch(next(seals).intent.batch)
+                return witnesses.of_batch(self._rest_of_group(segment, self._file(segment), position)[0].intent.batch)
         return None
 
-    def _page(self, cursor: int, order: Order, selection: Selection) -> OutcomePage:
+    def _page(self, cursor: int, order: Order, selection: Selection, check_reader: Callable[[], object]) -> OutcomePage:
         read = self._archived if cursor < order.trimmed else self._recent
         seals, rows, exceptions, began_at = [], 0, 0, time.monotonic()
+        checked_at = began_at
         for position, seal in read(cursor, order, selection):
             cursor = position
+            if time.monotonic() > checked_at + CHECK_READER_S:
+                check_reader()
+                checked_at = time.monotonic()
             if seal is not None:
                 seals.append(seal)
                 rows += selection.most_rows(seal)
@@ -227,9 +241,13 @@ class History:
     def _recent(self, cursor: int, order: Order, selection: Selection) -> Iterator[tuple[int, Seal | None]]:
         """Each position after the cursor, with its seal if that is in the reader's partition."""
         batches = order.batches_after(cursor, PAGE_SEALS)
-        seals = self._backlog.seals([batch for batch in batches if selection.wants(batch)])
+        known = {batch: self._decoded.get((order.life, batch)) for batch in batches if selection.wants(batch)}
+        others = self._backlog.seals([batch for batch, seals in known.items() if not seals])
         for position, batch in enumerate(batches, cursor + 1):
-            yield position, next(seals) if selection.wants(batch) else None
+            if batch in known:
+                yield position, (known[batch] or self._decoded.keep((order.life, batch), [next(others)]))[0]
+            else:
+                yield position, None
 
     def _archived(self, cursor: int, order: Order, selection: Selection) -> Iterator[tuple[int, Seal | None]]:
         """Yields seals as `_recent` does, from the archive and to the end of one file."""
@@ -242,14 +260,22 @@ class History:
             yield _past_retention(cursor, last_gone), None
             return
         try:
-            seals = parquet.seals_from(self._file(segment), cursor + 1 - segment.first)
+            file = self._file(segment)
         except Expired:
             yield _past_retention(cursor, min(segment.last, order.trimmed)), None
             return
         except Hole as hole:  # those of its seals that are not yet trimmed are not lost
             raise Hole(cursor + 1, min(hole.last, order.trimmed), hole.cause) from hole
-        for position, seal in zip(range(cursor + 1, segment.last + 1), seals, strict=False):
-            yield position, seal if selection.wants(seal.intent.batch) else None
+        while cursor < segment.last:
+            for seal in self._rest_of_group(segment, file, cursor + 1)[: segment.last - cursor]:
+                cursor += 1
+                yield cursor, seal if selection.wants(seal.intent.batch) else None
+
+    def _rest_of_group(self, segment: Segment, file: bytes, position: int) -> Sequence[Seal]:
+        """The seals from that position to the end of its row group, which is decoded once for all readers."""
+        group, skipped = divmod(position - segment.first, parquet.SEALS_PER_ROW_GROUP)
+        name = segment, group
+        return (self._decoded.get(name) or self._decoded.keep(name, parquet.group_of(file, group)))[skipped:]
 
     def _find_archived(self, batch: int) -> Seal | None:
         holes = []

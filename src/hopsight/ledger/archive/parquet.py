@@ -68,11 +68,22 @@ def seals_from(data: bytes | pa.Buffer, row: int) -> Iterator[Seal]:
     file = pq.ParquetFile(pa.BufferReader(data))
     first_group, skipped = divmod(row, SEALS_PER_ROW_GROUP)
     for group in range(first_group, file.num_row_groups):
-        table = file.read_row_group(group, use_threads=False).slice(skipped if group == first_group else 0)
-        plain = [table[name].to_pylist() for name in ("batch", "count", "plan", "usual", "paths")]
-        lists = [[item.values.to_numpy() for item in table[name]] for name in ("exceptions", "outcomes")]
-        for batch, count, plan, usual, paths, exceptions, outcomes in zip(*plain, *lists, strict=True):
-            yield Seal(Intent(batch, count, plan), Outcome(usual), exceptions, outcomes, paths)
+        yield from _seals_of(file, group)[skipped if group == first_group else 0 :]
+
+
+def group_of(data: bytes, group: int) -> list[Seal]:
+    """The seals of one row group, which is the least that can be decoded."""
+    return _seals_of(pq.ParquetFile(pa.BufferReader(data)), group)
+
+
+def _seals_of(file: pq.ParquetFile, group: int) -> list[Seal]:
+    table = file.read_row_group(group, use_threads=False)
+    plain = [table[name].to_pylist() for name in ("batch", "count", "plan", "usual", "paths")]
+    lists = [[item.values.to_numpy() for item in table[name]] for name in ("exceptions", "outcomes")]
+    return [
+        Seal(Intent(batch, count, plan), Outcome(usual), exceptions, outcomes, paths)
+        for batch, count, plan, usual, paths, exceptions, outcomes in zip(*plain, *lists, strict=True)
+    ]
 
 
 def find(data: bytes, batch: int) -> Seal | None:
