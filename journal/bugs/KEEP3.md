@@ -25,6 +25,6 @@ Topologies are named by their content and stay shared, so none is deleted while 
 
 A file's record now stores its time under another name. An older api node thus refuses the record; otherwise it would have written that file under the old name, or told readers of a hole.
 
-**Not covered.** Files from before the names had IDs, in an archive that two clusters shared then, have only the first fix. A cluster that is restored from another's backup is that ledger.
+**Not covered.** Files from before the names had IDs, in an archive that two clusters shared then, have only the first fix. A cluster that is restored from another's backup is that ledger: see [LEDG9](LEDG9.md).
 
 **Cost.** A ledger that is founded anew, if no node knows of the old one, archives nothing until 90 s after the last file of the old one.

@@ -46,6 +46,7 @@ FOUNDING_CHECK_S = 0.5
 SWEEP_S = 3600.0
 MENDING_S = 5.0  # chosen: for so long one check may read files that were put back, while none is archived
 STUCK_S = 60.0  # a call to a lost NFS server never returns
+TWIN = "no old outcomes are dropped, since another cluster with this ledger writes to the archive: give each its own"
 
 log = structlog.get_logger()
 
@@ -72,7 +73,7 @@ class Archiver:
         self._pause_s, self._moved_at = self._settings.file_seconds / CHECKS_PER_FILE, time.monotonic()
         self._clock = clock.ArchiveClock(ledger.etcd, STUCK_S + 2 * self._pause_s)
         self._seen_segments, self._seen_at = -1, 0.0
-        self._swept_at = 0.0
+        self._swept_at, self._has_twin = 0.0, False
         self._checked: int | None = None  # the last position of the file that was last read for damage
 
     @property
@@ -81,7 +82,7 @@ class Archiver:
         still_s = time.monotonic() - self._moved_at
         is_stuck = still_s > STUCK_S + 2 * self._pause_s
         failure = f"the archiver has done nothing for {still_s:.0f} s" if is_stuck else self._failure
-        return failure and f"outcomes are not being archived: {failure}"
+        return f"outcomes are not being archived: {failure}" if failure else TWIN if self._has_twin else None
 
     @property
     def loss(self) -> str | None:
@@ -194,6 +195,8 @@ class Archiver:
             ):
                 break
             if number == 0:
+                if self._may_have_twin():
+                    return
                 self._index.archive.note_clock(self._index.prove().value.decode(), now)
             self._index.archive.remove(segment)
             self._index.prove()  # or the file would stay for ever in an archive that is unmounted just now
@@ -202,6 +205,13 @@ class Archiver:
             self._swept_at = now
             if now - self._unlisted_since() >= self._settings.retention_days * SECONDS_PER_DAY:
                 self._drop_unlisted(now)
+
+    def _may_have_twin(self) -> bool:
+        """Whether the cluster from whose backup this one was restored may still run on the same archive. The files that
+        both list are then that one's to drop."""
+        twins, loss = self._index.twins_files(), self._rollbacks.loss
+        self._has_twin = any(loss and file.archived_at > loss.at for file in twins)
+        return bool(twins)
 
     def _drop_unlisted(self, now: float) -> None:
         """Deletes the files that the ledger does not list, once they have expired. A ledger that was restored from a

@@ -90,11 +90,13 @@ class Compactor:
         outside = (b"\0", keys.ROOT), (end_of(keys.ROOT), b"\0")
         try:
             reply = self._etcd.txn((), [get(first, range_end=end, limit=1, keys_only=True) for first, end in outside])
+            members = self._etcd.call("Cluster/MemberList", rpc.MemberListRequest()).members
         except NotPermitted:
             self._is_shared = True
             return
         self._revisions.append(reply.header.revision)
-        self._is_shared = any(found(reply))  # for good, since the others' keys may come and go
+        is_proxy = not all(member.peerURLs for member in members)  # which lists itself, and may hide a namespace
+        self._is_shared = is_proxy or any(found(reply))  # for good, since the others' keys may come and go
         self._due_at, most = time.monotonic() + HISTORY_S, min(COMPACT_FROM_BYTES, (self._limits.backlog_mb << 20) / 4)
         is_due = not self._is_shared and len(self._revisions) > 1
         if is_due and measure_room(self._etcd, self._limits).backlog_bytes > most:

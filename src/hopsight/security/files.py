@@ -27,8 +27,11 @@ def write_whole(path: Path, content: bytes, mode: int) -> None:
     """Writes a file so that no reader sees a part of it, and it is never open to more people than `mode` says."""
     path.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:
-        draft.write(content)
-        draft.flush()
-        os.fchmod(draft.fileno(), mode)
-        os.fsync(draft.fileno())
-    os.replace(draft.name, path)
+        try:
+            draft.write(content)
+            draft.flush()
+            os.fchmod(draft.fileno(), mode)
+            os.fsync(draft.fileno())
+            os.replace(draft.name, path)
+        finally:
+            Path(draft.name).unlink(missing_ok=True)

@@ -9,7 +9,8 @@ import pytest
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import LostWrites
 from hopsight.ledger.alerts.forgotten import unlisted_events
-from hopsight.ledger.archive.files import SECONDS_PER_DAY, ArchiveUnavailable, Segment
+from hopsight.ledger.archive import owners
+from hopsight.ledger.archive.files import SECONDS_PER_DAY, Archive, ArchiveUnavailable, Segment
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.rollback import note_loss
 from hopsight.ledger.scan import Scan
@@ -133,3 +134,44 @@ def test_a_query_says_that_it_leaves_out_files_which_may_be_a_former_ledgers(clu
     assert "`hopsight adopt-archive`" in new.command("query", "select count(*) from outcomes").stderr
     assert new.command("adopt-archive").returncode == 0
     assert not new.command("query", "select count(*) from outcomes").stderr
+
+
+def test_old_alerts_from_before_files_had_owners_are_read_once_they_are_adopted(clusters):
+    old, new = clusters
+    write_old_alerts(old, range(1, 1502))
+    assert move_to_archive(old) == 500
+    for file in (old.config.archive.path / "alerts").iterdir():
+        file.rename(file.with_name(file.name.replace(owners.signature(owners.own_id(old.ledger.etcd)), "")))
+    assert new.command("adopt-archive").returncode == 0
+    assert len([*unlisted_events(new.config, [])]) == 500
+
+
+@pytest.fixture
+def twins(clusters, tmp_path):
+    """The second cluster is restored from the first's backup, and the first goes on."""
+    first, second = clusters
+    sealed = archive(first, 3)
+    assert first.command("backup-ledger", tmp_path / "backup").returncode == 0
+    second.supervisor.kill()
+    assert second.restore("store-0", tmp_path / "backup").returncode == 0
+    second.supervisor.start("store-0")
+    second.ledger = second.connect()
+    second.eventually(lambda: second.ledger.rollbacks.check().last_loss)
+    with wrong_clock(2):
+        return first, second, sealed + archive(first, 3)
+
+
+def test_a_cluster_that_is_restored_from_anothers_backup_drops_none_of_its_files_while_it_runs(twins):
+    first, second, sealed = twins
+    (archiver := Archiver(second.config, second.ledger)).expire(time.time() + 2 * SECONDS_PER_DAY)
+    assert first.feed()[0] == sealed
+    assert "give each its own" in archiver.trouble
+    with wrong_clock(100):  # as when it was restored in place of the first
+        archiver.expire(time.time() + 2 * SECONDS_PER_DAY)
+    assert len(Archive(second.config.archive).segments()) < 2 and not archiver.trouble
+
+
+def test_a_query_does_not_count_the_outcomes_of_a_cluster_that_was_restored_from_its_backup(twins):
+    first, second, sealed = twins
+    archive(second, 2)
+    assert rows_in(first) == len(sealed), "it has the other cluster's"

@@ -11,7 +11,7 @@ from hopsight.base.config import load_config
 from hopsight.cluster.supervisor import ProcessGroup
 from hopsight.ledger import archiver, room
 from hopsight.ledger.client import Ledger, LedgerUnavailable
-from hopsight.ledger.etcd.calls import end_of, get, put, rpc
+from hopsight.ledger.etcd.calls import Etcd, end_of, get, put, rpc
 from hopsight.ledger.keys import ROOT
 from hopsight.ledger.store.node import find_program
 from hopsight.security import keys
@@ -89,3 +89,21 @@ def test_a_role_for_our_prefix_alone_stops_no_archiving(start_stores, tmp_path):
         assert stores.feed()[0] == sealed
         refused = stores.command("backup-ledger", tmp_path / "backup")
         assert refused.returncode == 1 and "`root` role" in refused.stderr
+
+
+def test_an_etcd_behind_a_proxy_that_hides_the_others_keys_is_not_compacted(start_stores, tmp_path, monkeypatch):
+    monkeypatch.setattr(room, "HISTORY_S", 0)
+    monkeypatch.setattr(room, "measure_room", lambda *_: room.Room(9 << 20, 9 << 20, 0, None))
+    stores = start_stores(how_many=1, backlog_mb=10)
+    theirs = stores.ledger.etcd.txn((), [put(b"/registry/theirs", b"old")]).header.revision
+    with ExitStack() as stack:
+        address = f"127.0.0.1:{stack.enter_context(closing(Ports())).take()}"
+        flags = [f"--endpoints={stores.config.etcd_endpoints[0]}", f"--listen-addr={address}", "--namespace=ours/"]
+        proxy = [find_program("etcd"), "grpc-proxy", "start", f"--data-dir={tmp_path / 'proxy'}", *flags]
+        stack.callback(ProcessGroup(proxy, tmp_path / "proxy.log").kill)
+        etcd = stack.enter_context(closing(Etcd([address], None)))
+        stores.eventually(partial(etcd.txn, (), [put(b"hopsight/one key")]))
+        compactor = room.Compactor(etcd, stores.config.archive)
+        for _ in range(3):
+            compactor.step()
+    assert stores.ledger.etcd.read(get(b"/registry/theirs", revision=theirs))[0][0].value == b"old"

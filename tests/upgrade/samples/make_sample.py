@@ -2,8 +2,8 @@
 
     PYTHONPATH=CHECKOUT/src python make_sample.py NAME.tar.xz
 
-It is written for commit ebbdb235; that commit has the script for the one before. A sample is never made again: it
-stands for users' disks.
+It is written for commits ebbdb235 and ce5227de; the first has the script for the one before. A sample is never made
+again: it stands for users' disks.
 """
 
 import base64

@@ -27,7 +27,8 @@ def unlisted_events(config: Config, damaged: list[str]) -> Iterator[AlertEvent]:
                 {codec.unpack(entry.value)["name"] for entry in stored},
                 owners.for_reading(config, ledger.etcd),
             )
-        if not loss and len(owned - {owners.UNSIGNED}) <= 1:  # it has lost no write, and replaces no other ledger
+            replaces_another = len(owned - {owners.UNSIGNED}) > 1 or owners.has_adopted(ledger.etcd)
+        if not (loss or replaces_another):
             return
     except (LedgerUnavailable, BadInput, OSError):  # it is down, or this machine has no certificate for it
         listed, owned = set(), set()

@@ -257,9 +257,12 @@ class Archive:
         return [int(name.removeprefix(_CLOCK)) for name in names if name.startswith(_CLOCK)]
 
     @_as_archive_trouble
-    def segments(self) -> list[Segment]:
-        """Every ledger's files, as far as their names describe them. `on_damaged_folder` hears of the rest."""
-        paths = self._list_with_spares("outcomes")
+    def segments(self, *moments: float) -> list[Segment]:
+        """Every ledger's files, as far as their names describe them. `on_damaged_folder` hears of the rest. With
+        `moments`, only the files of their days."""
+        days = {time.strftime(_FILE_TIME, time.gmtime(moment)).partition("/")[0] for moment in moments}
+        folders = [f"outcomes/{day}" for day in days] or ["outcomes"]
+        paths = [path for folder in folders for path in self._list_with_spares(folder)]
         names = dict.fromkeys(name.groups(UNSIGNED) for path in paths if (name := _FILE_NAME.search(path.as_posix())))
         return [
             Segment(

@@ -72,6 +72,20 @@ class ArchiveIndex:
                 "If its cluster still runs, give this one an archive of its own"
             )
 
+    def twins_files(self) -> list[Segment]:
+        """The files of the last minutes that are signed as ours, and that a ledger which has gone back does not list.
+        Those that are named after it went back are of a cluster which still runs on the ledger of the backup."""
+        own, loss = self._etcd.read(get(keys.LEDGER_ID), get(keys.LOST, keys_only=True))
+        now, twins = time.time(), list[Segment]()
+        for file in self.archive.segments(now - self._quiet_s, now) if own and loss else ():
+            if (
+                file.owner.encode() == keys.without_checksum(own[0].value)
+                and abs(now - file.archived_at) < self._quiet_s
+            ):
+                (listed,) = self._etcd.read(get_under(keys.SEGMENT, keys.numbered(keys.SEGMENT, file.first), limit=1))
+                twins += [file] * all(codec.from_json(Segment, entry.value).file != file.file for entry in listed)
+        return twins
+
     def own_id(self) -> str:
         """This ledger's ID, for the name of a new file."""
         return owners.own_id(self._etcd)
