@@ -16,7 +16,7 @@ from collections.abc import Sequence
 import structlog
 
 from hopsight.base.config import Config
-from hopsight.ledger import codec, keys
+from hopsight.ledger import keys
 from hopsight.ledger.alerts.mover import AlertMover
 from hopsight.ledger.archive import clock
 from hopsight.ledger.archive.alert_files import AlertFiles
@@ -146,7 +146,7 @@ class Archiver:
         order = self._backlog.order()
         adopted = self._index.prove()
         unchanged = [as_read(keys.LAST_SEGMENT, newest), as_read(keys.ARCHIVE, [adopted]), *Life.of(*life).unchanged]
-        segment = codec.from_json(Segment, newest[0].value) if newest else None
+        segment = Segment.decode(newest[0].value) if newest else None
         if segment is None or segment.last <= order.trimmed:
             if not order.entries:
                 return False
@@ -156,7 +156,12 @@ class Archiver:
         left = segment.last - order.trimmed
         try:
             if order.trimmed < segment.first:
-                seals = self._backlog.seals(order.batches_after(order.trimmed, left))
+                batches = order.batches_after(order.trimmed, left)
+                if (spans := Segment.of(segment.first, batches).spans) != segment.spans:  # a store had damaged a key
+                    for _ in self._backlog.seals(batches):  # which raises if it still has
+                        pass
+                    return self._agree(segment.model_copy(update={"spans": spans}), order.trimmed, unchanged)
+                seals = self._backlog.seals(batches)
                 self._index.archive.write(adopted.value.decode(), segment, seals)
             else:  # its writer died while trimming, perhaps long ago
                 self._index.read(segment)
@@ -189,7 +194,7 @@ class Archiver:
         """Drops the oldest files, if they were past their retention at `now`, by the archive's clock."""
         oldest, trimmed = self._etcd.read(get_under(keys.SEGMENT, limit=SEGMENTS_PER_EXPIRY), get(keys.TRIMMED))
         for number, entry in enumerate(oldest):
-            segment = codec.from_json(Segment, entry.value)
+            segment = Segment.decode(entry.value)
             if not segment.is_older_than(self._settings.retention_days, now) or segment.last > keys.number_held(
                 trimmed
             ):
@@ -221,11 +226,11 @@ class Archiver:
         While there is a younger one, which another cluster may have written before names had owners, none goes.
         """
         (oldest,) = self._etcd.read(get_under(keys.SEGMENT, limit=1))
-        listed_since = codec.from_json(Segment, oldest[0].value).archived_at if oldest else now
+        listed_since = Segment.decode(oldest[0].value).archived_at if oldest else now
         present, (newest,) = self._index.archive.segments(), self._etcd.read(get(keys.LAST_SEGMENT))
         owned = self._index.owned_ids(self._api)
         # By name, since a listed file whose writer's clock was behind looks just as old.
-        in_hand = (codec.from_json(Segment, entry.value) for entry in newest)
+        in_hand = (Segment.decode(entry.value) for entry in newest)
         listed = {segment.file for segment in (*in_hand, *self._index.segments())}
         unlisted = [segment for segment in present if segment.owner in owned and segment.file not in listed]
         young = (segment for segment in unlisted if not segment.is_older_than(self._settings.retention_days, now))
@@ -285,7 +290,7 @@ class Archiver:
 
 
 def _listing(segment: Segment) -> list[Message]:
-    value = codec.to_json(segment)
+    value = segment.encode()
     return [put(keys.LAST_SEGMENT, value), put(keys.numbered(keys.SEGMENT, segment.last), value)]
 
 

@@ -97,6 +97,7 @@ class Backlog:
                 continue
             yield from codec.decode_seals([stored[0].value for stored in takewhile(len, answers)])
             if not all(answers):
+                self._order = Order()  # or a key that one store had damaged would stay in it for good
                 raise Trimmed
             fitting = BYTES_PER_READ * len(wanted) // sum(stored[0].ByteSize() for stored in answers)
             start, size = start + len(wanted), min(most, max(FEWEST_SEALS, fitting))

@@ -6,7 +6,7 @@ archivers run. It is kept in the ledger, and stands still while none does.
 
 import time
 
-from hopsight.ledger import codec, keys
+from hopsight.ledger import keys
 from hopsight.ledger.archive.files import Segment
 from hopsight.ledger.etcd.calls import Etcd, Message, get, holds_less_than, put, written
 
@@ -44,7 +44,7 @@ class ArchiveClock:
         """Starts the archive's clock. Files from before there was such a clock go by their wall clock's time, so it
         starts at the newest."""
         (newest,) = self._etcd.read(get(keys.LAST_SEGMENT))
-        start = min([time.time(), *(codec.from_json(Segment, entry.value).archived_at for entry in newest)])
+        start = min([time.time(), *(Segment.decode(entry.value).archived_at for entry in newest)])
         self._etcd.txn([written(keys.ARCHIVE_CLOCK, 0)], [put(keys.ARCHIVE_CLOCK, _value(start))])
         self._now = None
 

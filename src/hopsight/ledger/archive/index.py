@@ -5,10 +5,21 @@ import time
 from collections.abc import Iterator, Sequence
 
 from hopsight.base.config import Config
-from hopsight.ledger import codec, keys
+from hopsight.ledger import keys
 from hopsight.ledger.archive import clock, owners
 from hopsight.ledger.archive.files import Archive, ArchiveUnavailable, Hole, Segment
-from hopsight.ledger.etcd.calls import Etcd, LedgerUnavailable, Message, delete, get, get_under, put, rpc, written
+from hopsight.ledger.etcd.calls import (
+    Etcd,
+    LedgerUnavailable,
+    Message,
+    delete,
+    get,
+    get_under,
+    holds_more_than,
+    put,
+    rpc,
+    written,
+)
 
 SEGMENTS_PER_READ = 2000
 QUIET_FILES = 3  # chosen: a ledger that has missed its turn for so many files no longer archives there
@@ -83,7 +94,7 @@ class ArchiveIndex:
                 and abs(now - file.archived_at) < self._quiet_s
             ):
                 (listed,) = self._etcd.read(get_under(keys.SEGMENT, keys.numbered(keys.SEGMENT, file.first), limit=1))
-                twins += [file] * all(codec.from_json(Segment, entry.value).file != file.file for entry in listed)
+                twins += [file] * all(Segment.decode(entry.value).file != file.file for entry in listed)
         return twins
 
     def own_id(self) -> str:
@@ -118,7 +129,7 @@ class ArchiveIndex:
         while True:
             page = get_under(keys.SEGMENT, keys.numbered(keys.SEGMENT, start), limit=per_read)
             stored, floor = self._etcd.read(page, get(keys.TRIMMED))
-            segments = (codec.from_json(Segment, entry.value) for entry in stored)
+            segments = (Segment.decode(entry.value) for entry in stored)
             yield from (segment for segment in segments if segment.first <= keys.number_held(floor))
             if len(stored) < per_read:
                 return
@@ -150,5 +161,5 @@ class ArchiveIndex:
         self._etcd.txn([as_read(hole.key, [hole])], [delete(hole.key)])
 
     def _record(self, segment: Segment, hole: Hole) -> None:
-        key, indexed = keys.numbered(keys.HOLE, segment.last), written(keys.numbered(keys.SEGMENT, segment.last), 1)
-        self._etcd.txn([indexed, written(key, 0)], [put(key, str(hole).encode())])
+        key, indexed = keys.numbered(keys.HOLE, segment.last), keys.numbered(keys.SEGMENT, segment.last)
+        self._etcd.txn([holds_more_than(indexed, b""), written(key, 0)], [put(key, str(hole).encode())])
