@@ -39,6 +39,7 @@ class VersionsHeld(NamedTuple):
     current: int
     wanted: int
     held: list[int]
+    is_cut_off: bool = False  # from the ledger, so it can fetch no other
 
 
 def tagged(message: tuple, tag: int) -> tuple:

@@ -152,7 +152,7 @@ class Node:
     def stands_aside(self) -> bool:
         """Whether the cluster is at work without this node, which would only do it harm."""
         self.transport.ledger.is_outnumbered = self._split.is_outnumbered(time.monotonic())
-        return self.transport.is_astray or self.transport.ledger.is_outnumbered
+        return self._rollout.is_lost or self.transport.is_astray or self.transport.ledger.is_outnumbered
 
     def is_change_due(self) -> bool:
         """Whether a prober should finish its batches, and start over on another topology."""
@@ -213,7 +213,14 @@ class Node:
     def _look_at_topology(self, received: list[tuple[str, tuple]]) -> None:
         if self.topology.began_wrongly:
             start_over(self._config)
-        self._rollout.tick(received, self.topology.next_step, time.monotonic())
+        rollout, now = self._rollout, time.monotonic()
+        rollout.is_cut_off, rollout.is_confirmed = self.transport.ledger.stranded(now), self.topology.is_confirmed
+        rollout.tick(received, self.topology.next_step, now)
+        if rollout.is_lost and not self.transport.is_silent:
+            log.warning(
+                "standing aside until the ledger is back, since the probers run a topology that this node lacks"
+            )
+        self.transport.is_silent = rollout.is_lost
         self.transport.fabric = self.versions.current.fingerprint
 
     def _wait(self, until: float, lightly: bool) -> list[tuple[str, tuple]]:

@@ -3,6 +3,9 @@
 The first live prober picks the version that was last applied, and the nodes in turn fetch and prepare it. Each prober
 changes to it once all the nodes that it reaches say that they hold it. Versions that are applied meanwhile are passed
 over for the newest. A node that starts, or comes back, fetches whatever the probers say that they run.
+
+A few nodes that are cut off from the ledger are not awaited. One that then cannot follow the probers is *lost*, and
+keeps out of the cluster until it has the ledger again. A prober that has never read the ledger tells no version.
 """
 
 import math
@@ -38,6 +41,8 @@ class Rollout:
         self._lacked_since: dict[int, float] = {}
         turns_s = min(TURNS_S_PER_SWITCH * len(versions.current.site.fabric), LONGEST_TURNS_S)
         self._turns_s = turns_s if turns_s > REVIEW_S else 0.0
+        self.is_cut_off, self.is_confirmed = False, True  # set by the node: see `RunningTopology.confirm`
+        self.is_lost = False
         self._announced: object = None
         self._reviewed_at = self._announced_at = self._chosen_at = self._rests_until = -math.inf
         self._preparing_s, self._awaited, self._began_at = 0.0, list[str](), math.inf
@@ -61,6 +66,8 @@ class Rollout:
         elif not live and applied:  # the probers may have started over for it, which it learns only by preparing it
             self.wanted = applied
         is_left_behind = 2 * sum(said.current not in versions.held for said in probers) >= max(len(probers), 1)
+        follows_none = bool(probers) and not any(said.current in versions.held for said in probers)
+        self.is_lost = self.is_cut_off and (self.is_lost or follows_none)
         self._hold([*(said.current for said in probers), self.wanted], is_left_behind, now)
         versions.is_settled = len(probers) == len(live) and all(said.current in versions.held for said in probers)
         followed = versions.held.get(first.current, versions.current) if first else versions.current
@@ -68,7 +75,8 @@ class Rollout:
             versions.agreed, versions.is_ahead = self._agreed(now) or followed, self._is_ahead(now)
         else:
             versions.current = followed
-        self._announce(now)
+        if self.is_confirmed or self._role != PROBER:  # or the others would follow it back to its own file
+            self._announce(now)
 
     def _choose(self, applied: int, now: float) -> None:
         """Picks the next version. A newer one replaces any that the ledger cannot give, or that some node cannot
@@ -102,7 +110,7 @@ class Rollout:
         versions = self._versions
         if self.wanted == versions.current.fingerprint:
             return versions.current
-        lacking = ["/".join(node) for node in self._lacking(self.wanted)]
+        lacking = ["/".join(node) for node in self._lacking(self.wanted) if not self._may_be_left_behind(*node)]
         if self.wanted in versions.held and not lacking:
             return versions.held[self.wanted]
         self._preparing_s = now - self._chosen_at
@@ -116,6 +124,12 @@ class Rollout:
         others = {(role, name) for role in ROLES for name in self._peers.live(role)} - {(self._role, self._peers.name)}
         return sorted(node for node in others if node not in self._said or fingerprint not in self._said[node].held)
 
+    def _may_be_left_behind(self, role: str, name: str) -> bool:
+        """Whether that node is cut off from the ledger, and at least half of its role are not."""
+        live = self._peers.live(role)
+        cut_off = [each for each in live if (said := self._said.get((role, each))) and said.is_cut_off]
+        return name in cut_off and 2 * len(cut_off) <= len(live)
+
     def _is_ahead(self, now: float) -> bool:
         """Whether this node has just started on a version that others lack. A node that has said nothing yet is taken
         to hold the base, as all do where nothing was ever applied."""
@@ -125,7 +139,10 @@ class Rollout:
     def _announce(self, now: float) -> None:
         """Says which versions this node holds. Probers tell all, and the others tell the probers: at once if there is
         news or a node has come."""
-        word = VersionsHeld(self._role, self._versions.current.fingerprint, self.wanted, sorted(self._versions.held))
+        versions = self._versions
+        word = VersionsHeld(
+            self._role, versions.current.fingerprint, self.wanted, sorted(versions.held), self.is_cut_off
+        )
         listeners = {role: self._peers.live(role) for role in (ROLES if self._role == PROBER else [PROBER])}
         if (word, listeners) != self._announced or now >= self._announced_at + ANNOUNCE_S:
             self._announced, self._announced_at = (word, listeners), now

@@ -40,7 +40,7 @@ class RunningTopology:
         self.base = self.fabric.fingerprint
         self.applied: Applied | None = None
         self.too_different = set[int]()  # versions of its base that this node found it cannot take in while it runs
-        self._is_confirmed = False
+        self.is_confirmed = False
         self._unstored: int | None = None  # as `topologies.store_unstored`, once that has been done
         self._can_start_on, self._tried = 0, (0, 0.0)  # fingerprints; and when it last tried the second
         with suppress(LedgerUnavailable):
@@ -59,7 +59,7 @@ class RunningTopology:
             time.sleep(POLL_S)
         if known and fabric:
             self.fabric, self.dated, self.base = fabric, known.at, known.base_of(known.fingerprint)
-            self.applied, self._is_confirmed = known, True
+            self.applied, self.is_confirmed = known, True
             if fabric.fingerprint != self._file.fabric.fingerprint:
                 log.info("running the cluster's topology, which is not that of this machine's file")
 
@@ -75,9 +75,9 @@ class RunningTopology:
         record = self._ledger.applied_topology(self.applied) if self.applied else self._ledger.read_applied()
         if record and record.is_binding:
             with suppress(LedgerUnavailable):  # a damaged view must keep no node from starting
-                return record if self._is_confirmed else applied.settle(self._ledger, self._name, None)
+                return record if self.is_confirmed else applied.settle(self._ledger, self._name, None)
             return record
-        if self._unstored is None and not self._is_confirmed:  # parsing a large file would stall a node at work
+        if self._unstored is None and not self.is_confirmed:  # parsing a large file would stall a node at work
             self._unstored = topologies.store_unstored(self._ledger.etcd, self._config.topology)
         own = self._file.fabric
         if self._unstored and self._unstored != own.fingerprint:  # the same file, of which more is now probed
@@ -110,20 +110,20 @@ class RunningTopology:
     @property
     def began_wrongly(self) -> bool:
         """Whether the node is outdated and has written nothing, so that it need wait for nobody to start over."""
-        return self.outdated and not self._is_confirmed
+        return self.outdated and not self.is_confirmed
 
     def _must_start_over(self, record: Applied) -> bool:
-        if self._is_confirmed:
+        if self.is_confirmed:
             return not self.next_step
         return (record.fingerprint, record.base_of(record.fingerprint)) != (self.fabric.fingerprint, self.base)
 
     def confirm(self) -> None:
         """Checks the topology before any other call to the ledger, so that a stale file writes nothing. Raises
         LedgerUnavailable."""
-        if not self._is_confirmed:
+        if not self.is_confirmed:
             if (record := self._read_record()) and self._must_start_over(record):
                 raise LedgerUnavailable("this node started on a topology that has been replaced")
-            self._is_confirmed = True
+            self.is_confirmed = True
 
     def watch(self, files: Callable[[], dict[str, int]]) -> None:
         """Follows the ledger and the file, on a thread of its own. `files` is as in `Transport`."""

@@ -94,6 +94,7 @@ class Transport:
         self.name, self.label, self._topology, self._dated = name, f"{role}/{name}", topology, dated
         self.filed = 0  # the fingerprint of the topology to which this node would let the files take the cluster
         self.fabric = 0  # the fingerprint of the topology that it runs. `topology` also covers some settings
+        self.is_silent = False  # it sends nothing, so that the others take it for dead even while none has the ledger
         self.counters: Counter[str] = Counter()
         self._liveness, self._interpreter = Liveness(self.label), Interpreter(DIALECT)
         self.ledger = self._liveness.ledger
@@ -181,6 +182,8 @@ class Transport:
             self._write(label, encode(message, self._interpreter.own))
 
     def _write(self, label: str, body: bytes = b"") -> None:
+        if self.is_silent:
+            return
         fields = self._liveness.header_for(label, time.monotonic())
         dialects, description = self._interpreter.about(label)
         header = msgpack.packb([WIRE_VERSION, *dialects, self._topology, self._dated, self.filed, fields, self.fabric])
