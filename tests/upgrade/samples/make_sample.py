@@ -60,7 +60,7 @@ class Receiver(BaseHTTPRequestHandler):
         body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         if self.path.startswith("/api/"):
             return self.do_GET()
-        if not (is_refused := is_down.is_set()):
+        if not (is_refused := is_down.is_set()) and body["type"].startswith("alert."):
             accepted.append({"id": self.headers["webhook-id"], "body": body})
         self.send_response(503 if is_refused else 204)
         self.end_headers()
