@@ -1,6 +1,7 @@
 """A server's port is named only if it holds the lossless class, and not the default one."""
 
 from collections.abc import Callable
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -13,12 +14,13 @@ from hopsight.plan.site import Site
 from hopsight.prober.pauses import HANDED_OVER_S, ROUNDS_KEPT, UNTIMED_S, Pauses
 from hopsight.prober.rows import FLIGHT, Round
 from hopsight.prober.tuning import HOST_TIMEOUT_S
-from hopsight.topology.load import build_fabric
+from hopsight.topology.load import build_fabric, load_fabric
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario
 
 FABRIC = {"pods": 1, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 32}
 SCENARIO = Scenario(duration=1, fabric=FABRIC, classes=["default", "storage"], lossless=True)
+UNDERLAY = Path(__file__).parents[2] / "drills" / "topologies" / "fleets" / "underlay.yaml"
 NICS, REPLIES = 64, 19  # of a NIC in each class and round, as in a large fleet
 
 Lags = Callable[[np.ndarray], None]  # adds to the milliseconds, which are by class, NIC and reply
@@ -120,3 +122,11 @@ def test_a_pause_is_not_over_because_its_host_is_silent_or_its_rack_is_handed_ov
 def test_settings_with_which_no_pause_could_be_found_are_refused(fields: dict[str, TrafficClass], said: str):
     with pytest.raises(BadInput, match=said):
         validate(fields, Probing, "probing")
+
+
+def test_a_prober_whose_racks_have_no_hosts_finds_no_pause():
+    site = Site.of(load_fabric(UNDERLAY), Promise(), SCENARIO.system_probing, b"secret")
+    pauses, plan = Pauses(site, np.zeros(0, np.float32)), Plan.of(0, [])
+    for now in range(3):
+        pauses.follow([Round(0, plan, np.zeros(0, FLIGHT), is_baseline=True, ended_at=now)], range(2), now + 2)
+    assert pauses.found == []

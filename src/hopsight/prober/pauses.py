@@ -52,6 +52,7 @@ class Pauses:
         # For each of the site's classes, its column or NONE. Two families of one class share a queue, and a column.
         self.columns = np.array([dscps.index(it.dscp) if it.dscp in dscps else NONE for it in classes.values()])
         self._nics, self._read_until = range(0), -math.inf
+        self._group = np.zeros(0, int)  # for each of them, a number that it shares with those reached by the same ways
         self._rounds = deque[np.ndarray](maxlen=ROUNDS_KEPT)  # the sums for those NICs
         self._named: dict[tuple[int, int], Named] = {}  # by NIC and column
 
@@ -96,7 +97,7 @@ class Pauses:
             carry(places, sums.T, self._rounds[at].T)
         own = np.array(nics, int)
         self._nics, is_bonded = nics, self._site.fabric.bond_mate[own] != own
-        self._group = 2 * self._site.rack_of[own] + is_bonded  # those that are reached by the same ways
+        self._group = 2 * self._site.rack_of[own] + is_bonded
 
     def _in_group(self, values: np.ndarray) -> np.ndarray:
         """For each NIC, the sum over its group."""
