@@ -18,7 +18,9 @@ def are_lost_at_every_top(evidence: Evidence, weighing: Weighing, now: float) ->
     is_so = np.zeros(len(weighing.rows), bool)
     if site.graph.level[fault["node"]] != 0:
         return is_so
-    logged = evidence.log.after(since := weighing.rows["at"].min() - RECENT_S / 2)
+    since = weighing.rows["at"].min() - RECENT_S / 2
+    # A loss that left no copies on a long route is not weighed, but its probe was not spared either.
+    logged = np.concatenate([evidence.log.after(since), evidence.unweighed.after(since)])
     logged = logged[(logged["loss"]["flags"] & UNMARKED == 0) & (logged["explained"] < BACKGROUND)]
     for stage in (ENTERING, LEAVING):
         is_there, tops = _top_at(weighing.rows, stage) == fault["node"], _top_at(logged, stage)
