@@ -60,10 +60,18 @@ def test_no_file_ends_in_a_traceback(tmp_path: Path, name: str, text: str) -> No
         (SOUND + "promise: {seconds: .inf}", "promise.seconds"),
         (SOUND.replace("probing:", "probing:\n  headroom: .inf"), "probing.headroom"),
         (SOUND + "alerting: {warning: 0.01, critical: 0.05}", "alerting.warning"),
-        (SOUND + "promise: {loss: 0.00004}", "alerting.warning"),
+        (SOUND + "promise: {loss: 0.0004}\nalerting: {warning: 0.0005}", "alerting.warning"),
+        (SOUND + "promise: {loss: 0.00008, seconds: 600}", "promise.loss"),
+        (SOUND + "promise: {loss: 0.0001}", "promise: seconds"),
+        (SOUND + "alerting: {critical: 0.00005}", "alerting.critical"),
+        (SOUND + "alerting: {critical: 0.0002, warning: 0.0005}", "alerting: warning"),
         (SOUND.replace("analyzer-0", "prober-0"), "analyzers.prober-0"),
     ],
-    ids=["no deadline", "endless headroom", "warning over the promise", "promise under the warning", "one name"],
+    ids=[
+        *("no deadline", "endless headroom", "warning over the promise", "promise under the warning"),
+        *("promise in the background", "no time for a proof", "pages for background", "no alert for a page"),
+        "one name",
+    ],
 )
 def test_settings_under_which_the_system_could_not_keep_its_word_are_refused(tmp_path: Path, text, field) -> None:
     assert refusal(tmp_path, text).startswith(f"hopsight.yaml: {field}: ")

@@ -13,6 +13,7 @@ from pydantic import AfterValidator, Field, HttpUrl, field_validator, model_vali
 
 from hopsight.base.gnmi_settings import Gnmi
 from hopsight.base.inputs import BadInput, Strict, read_model
+from hopsight.base.provable import LEAST_LOSS, SOUND_LOSS, least_seconds
 
 LOOPBACK = "127.0.0.1"
 MOST_LINKS = 40  # given: Linux follows no more in a row
@@ -88,12 +89,26 @@ def localizer_name(analyzer: str, process: int) -> str:
     return f"{analyzer}/{process}" if process else analyzer
 
 
+def _told_from_background(loss: float) -> float:
+    if loss < LEAST_LOSS:
+        raise ValueError(f"must be at least {LEAST_LOSS}, since a sound switch may lose {SOUND_LOSS:.5f}")
+    return loss
+
+
 class Promise(Strict):
     """One-way `loss` is alerted within `seconds`, but for `miss_chance`. Probe rates follow from it."""
 
-    loss: float = Field(0.001, ge=1e-6, lt=1)  # that is three million probes a second through each switch
+    loss: float = Field(0.001, gt=0, lt=1)
     seconds: float = Field(10, ge=4, le=3600)
     miss_chance: float = Field(1e-4, ge=1e-12, le=0.5)
+
+    _loss_stands_out = field_validator("loss")(_told_from_background)
+
+    @model_validator(mode="after")
+    def _can_be_proved_in_time(self) -> Self:
+        if self.seconds < (least := least_seconds(self.loss, self.miss_chance)):
+            raise ValueError(f"seconds: must be at least {least}, since so slight a `loss` takes that long to prove")
+        return self
 
 
 class Alerting(Strict):
@@ -102,6 +117,14 @@ class Alerting(Strict):
     critical: float = Field(0.001, ge=1e-9, lt=1)
     warning: float = Field(0.0001, ge=1e-9, lt=1)
     congestion: float = Field(0.001, ge=1e-9, lt=1, description="a switch's mean loss to full queues that warns")
+
+    _critical_stands_out = field_validator("critical")(_told_from_background)
+
+    @model_validator(mode="after")
+    def _critical_loss_is_alerted(self) -> Self:
+        if self.warning > 2 * self.critical:
+            raise ValueError("warning: is over twice `critical`, and no loss under half of it raises any alert")
+        return self
 
 
 class TrafficClass(Strict):
