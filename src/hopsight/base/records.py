@@ -165,6 +165,7 @@ class Part(BaseModel):
     signature: list[int] = []  # where in the switch the loss is, for whichever localizer has to follow it
     signature_peer: str | None = None  # at the far end of the signature's port, which another topology numbers anew
     signature_missed: float = 0.0  # how much more of its large copies than of its small ones were missing at its proof
+    signature_classes: list[int] = []  # the DSCP of each class that a proof has shown it to lose alone
 
     @property
     def place(self) -> tuple[str | None, str | None, int | None]:

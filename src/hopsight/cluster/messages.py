@@ -240,6 +240,7 @@ class Baseline(NamedTuple):
     pinged: tuple[str, ...] = ()  # the ToRs that have answered a probe for their own address
     side_links: tuple[SideCounts, ...] = ()
     unlooped_s: float = 0.0  # for so long hosts have answered and no loopback has come home, in a wide fabric
+    lean_pace: float = 0.0  # of its own fabric's plan: see plan/rates.py. An older prober gives none
 
 
 class Boosted(NamedTuple):
@@ -266,6 +267,7 @@ class Orders(NamedTuple):
     total: float = 0.0  # the probes a second that this cell has ordered from all probers together
     shadows: np.ndarray = np.zeros(0, SEGMENT)  # like `streams`: see shadows.py
     pings: tuple[str, ...] = ()  # the ToRs that are to be probed at their own addresses: see prober/pings.py
+    crossed: tuple[str, ...] = ()  # spared switches that have no policer, so that their side links are still tested
 
 
 class Watching(NamedTuple):

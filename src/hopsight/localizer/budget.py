@@ -8,7 +8,7 @@ one can. journal/one-set-of-rules.md has the working.
 import math
 from typing import NamedTuple
 
-from hopsight.localizer.tuning import FULL_RATE, QUIET_RATE, SEARCH_STEP, SOUGHT, WATCH_RATE, WIDE_MARGIN
+from hopsight.localizer.tuning import FULL_RATE, QUIET_RATE, SEARCH_STEP, WATCH_RATE, WIDE_MARGIN, sought_under
 from hopsight.plan.site import Site
 
 ROOMY = 250  # derived: switches; the least allowance can try each of so many once within the promised time
@@ -47,7 +47,7 @@ class Budget(NamedTuple):
             dosed_rate=slack * FULL_RATE / (SEARCH_STEP - 1),
             everyday_rate=slack * FULL_RATE / SEARCH_STEP,
             everyday_probes=slack * EVERYDAY_PROBES,
-            bystander_loss=slack * SOUGHT[0] / WIDE_MARGIN,
+            bystander_loss=slack * sought_under(site.promise.loss)[0] / WIDE_MARGIN,
         )
 
 

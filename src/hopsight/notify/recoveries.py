@@ -21,7 +21,7 @@ WENT_BACK = "The ledger was restored or has lost writes. Close every alert that 
 RECOVERED = "The ledger was down, and no write is known to be lost. Close every alert that is not listed as open."
 NEW = "This webhook is new to the ledger. Close every alert that is not listed as open."
 # Only the localizers need these.
-UNSENT: dict[str, Any] = dict.fromkeys(["signature_peer", "signature_missed", "open_faults"], True)
+UNSENT: dict[str, Any] = dict.fromkeys(["signature_peer", "signature_missed", "signature_classes", "open_faults"], True)
 
 
 class Message(NamedTuple):

@@ -32,6 +32,12 @@ def is_within(name: str | None, wider: str | None) -> bool:
     return wider in (None, name, *parts_of(name or ""))
 
 
+def as_now_named(name: str | None, probing: Probing) -> str | None:
+    """An alert's `traffic_class`, as it would be given now. A family that is the only one probed is not named."""
+    traffic, family = parts_of(name or "")
+    return traffic or None if {f"IPv{it.family}" for it in probing.classes.values()} == {family} else name
+
+
 def unprobed_families(fabric: Fabric) -> list[int]:
     """The families in which some switch or host has an address, and no probe is sent."""
     unprobed = (family for family in FAMILIES if family not in families_of(fabric))
@@ -49,6 +55,12 @@ def racks_without(fabric: Fabric, probing: Probing) -> np.ndarray:
         having = fabric.nic_switch[has_family(fabric, fabric.nic_address, family)]
         found[family] = np.bincount(having - fabric.first_tor, minlength=racks) == 0
     return np.array([found[traffic.family] for traffic in probing.classes.values()])
+
+
+def upper_nics_with(fabric: Fabric, probing: Probing) -> np.ndarray:
+    """For each class and each NIC above the racks, whether it has an address in that class's family."""
+    addresses = fabric.target_address[len(fabric.nic_address) :]
+    return np.array([has_family(fabric, addresses, traffic.family) for traffic in probing.classes.values()])
 
 
 def idle_ways(fabric: Fabric, probing: Probing) -> tuple[np.ndarray, ...]:

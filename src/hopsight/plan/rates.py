@@ -22,6 +22,9 @@ FOLLOW_UP_SHARE = 0.2  # chosen: of a cap, what the baseline leaves free
 BUSY_BOOST_SHARE = 0.28  # measured: of a busy baseline; the boosts and top-ups that background loss takes, and a fifth
 SAVED_UNDER_BUDGET_S = 0.5  # chosen: of its steady rate, what follow-up may save up for the start of a fault
 
+COUNT_AGE_S, VIEW_S = 1.5, 1.0  # derived: how old a prober's count may be when it comes, and a view when it is read
+LONGEST_COUNTED_S = 60.0  # chosen, for memory: under a slower promise, counts are kept only for so long
+
 # A marked probe that is large, or a loopback, costs the analyzers several times as much as another.
 MIRROR_TESTS_PER_SWITCH = 5.0  # chosen: marked loopbacks a second; only a pinned probe shows which switch lost a copy
 LARGE_CENSUS_SHARE = 1 / 8  # chosen
@@ -77,6 +80,17 @@ class Rates:
 def needed_rate(promise: Promise) -> float:
     """The probe rate at which a fault drops no probe in the time available only with the promise's chance of a miss."""
     return math.log(1 / promise.miss_chance) / (promise.loss * (promise.seconds - FOLLOW_UP_S) * FOLLOW_UP_SUCCESS)
+
+
+def counted_s(promise: Promise) -> float:
+    """The window of a test whose probes a prober only counts: those for side links, and for hosts above the racks."""
+    return min(promise.seconds, LONGEST_COUNTED_S) - VIEW_S - COUNT_AGE_S
+
+
+def counted_rate(promise: Promise, rates: Rates, headroom: float) -> float:
+    """The probes a second for such a test. Its window gets as many as under the usual promise, however short it is."""
+    usual, own = ((it.seconds - FOLLOW_UP_S) / counted_s(it) for it in (Promise(), promise))
+    return min(headroom * rates.needed, rates.large + rates.small) * (own / usual)
 
 
 def large_per_second(probing: Probing) -> float:

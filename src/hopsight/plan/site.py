@@ -12,7 +12,7 @@ from hopsight.plan.rates import Rates, plan_rates
 from hopsight.plan.rounds import NICS, RACKS, Routing, code_of, lacking_in
 from hopsight.topology.addresses import families_of
 from hopsight.topology.cells import Cells, divide
-from hopsight.topology.domains import domain_of
+from hopsight.topology.domains import domain_of, domains_of
 from hopsight.topology.fabric import TO_SWITCH, Fabric
 from hopsight.topology.graph import NONE, UPPER, Graph, build_graph, sides_of_ports
 from hopsight.topology.scope import Scope
@@ -38,6 +38,8 @@ class Site:
     ) -> "Site":
         probing = probing.in_families(families_of(fabric))
         (graph, listed), rates = build_graph(fabric), plan_rates(promise, probing, fabric)
+        if len(domains := domains_of(fabric)) > 1:  # each has its own plan, and the others must allow for the busiest
+            rates = replace(rates, is_busy=any(plan_rates(promise, probing, fabric, it).is_busy for it in domains))
         alerting, scope = alerting or Alerting(), Scope.whole(fabric)
         routing = Routing(graph, lacking_in(fabric))
         return cls(fabric, graph, listed, routing, promise, alerting, probing, rates, Tokens(secret), scope)

@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable
-from typing import Generic, TypeVar
+from typing import Generic, Self, TypeVar
 
 import numpy as np
 
@@ -22,6 +22,10 @@ class CountedRounds(ABC, Generic[Counts]):
         self._has_targets, self._waits_s, self._next_slice = has_targets, waits_s, 0
         self._sent: list[Round] = []
         self._counts: list[Counts] = []
+
+    def take_over(self, old: Self) -> None:
+        """Continues the rounds and counts of the one for the previous topology."""
+        self._sent, self._counts, self._next_slice, self._random = old._sent, old._counts, old._next_slice, old._random
 
     def is_due(self, next_slice: int) -> bool:
         """Whether to plan a round. The last has then left."""

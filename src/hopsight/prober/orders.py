@@ -77,6 +77,7 @@ class OrderBook:
             boosts=boosts,
             few_repeats=any(orders.few_repeats for orders in fresh),
             pings=tuple(name for orders in fresh for name in orders.pings),
+            crossed=tuple(name for orders in fresh for name in orders.crossed),
         )
 
     def _cut_to(self, most: float, orders: Orders) -> np.ndarray:
@@ -96,7 +97,7 @@ class OrderBook:
 
 def _differ(old: Orders, new: Orders) -> bool:
     """Whether new orders change anything. Most have no probes for this prober, and only repeat what to avoid."""
-    rules = [(it.avoided, it.limited_racks, it.deaf, it.few_repeats, it.pings) for it in (old, new)]
+    rules = [(it.avoided, it.limited_racks, it.deaf, it.few_repeats, it.pings, it.crossed) for it in (old, new)]
     return (
         bool(len(old.streams) or len(new.streams) or len(new.boosts) or len(old.shadows) + len(new.shadows))
         or rules[0] != rules[1]

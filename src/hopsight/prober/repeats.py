@@ -10,6 +10,7 @@ from hopsight.cluster.messages import COUNT
 from hopsight.plan.rounds import NICS, REPEAT, SWITCHES, Plan, aim
 from hopsight.plan.site import Site
 from hopsight.topology.graph import DOWN, NONE, UP, WAYS
+from hopsight.topology.renumbering import Renumbering, carry
 from hopsight.topology.routes import MAX_HOPS, way_at
 
 
@@ -17,6 +18,10 @@ class RepeatCounts:
     def __init__(self, site: Site) -> None:
         self._site, self._route = site, np.zeros(MAX_HOPS, np.int32)
         self._counts = np.zeros((site.nodes, WAYS, site.classes), np.int32)
+
+    def take_over(self, old: "RepeatCounts", change: Renumbering) -> None:
+        """Keeps the counts that have not been reported yet."""
+        carry(change.nodes, old._counts, self._counts)
 
     def add(self, plan: Plan) -> None:
         site = self._site

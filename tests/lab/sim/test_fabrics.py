@@ -146,3 +146,11 @@ def test_the_campaigns_draw_faults_between_buildings_beside_routine_work_and_fai
     assert any(has_all(draw_scenario("buildings", seed)) for seed in range(12))
     assert {len(draw_scenario("back-ends", seed).fabric.fabrics) for seed in range(4)} == {2}
     assert not draw_scenario("underlay", 0).fabric.topology.hosts
+
+
+@pytest.mark.parametrize("first", [{"rate": 0.0003}, {"rate": 0.005, "peer": "a-tor1", "stage": "egress"}])
+def test_a_link_between_buildings_is_paged_beside_another_fault_of_its_near_end(first: dict) -> None:
+    second = {"at": 16, "kind": "loss", "switch": "b-spine1", "peer": "a-spine1", "rate": 0.05, "stage": "egress"}
+    record = run(wiring_of("two-buildings"), 26, {"at": 0, "kind": "loss", "switch": "a-spine1"} | first, second)
+    assert record.firing[0].seen_at < 16
+    assert any(it.severity == "critical" and "b-spine1" in (it.switch, it.peer) for it in record.claims)

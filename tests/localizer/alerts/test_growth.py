@@ -184,3 +184,12 @@ def test_a_higher_rate_pages_only_if_the_table_shows_that_it_began_after_the_pag
     paged_for = events.findings(proof, bench.now).rate.share_before(pages.paged_at(said.switch))
     event = events.of(proof, Aim(graph.DOWN, 0), bench.now)
     assert pages.numbered(event, said, bench.now, paged_for=paged_for).grew == grew
+
+
+@pytest.mark.parametrize(("paged", "grew"), [("storage/IPv4", None), ("IPv4", None), ("storage/IPv6", "scope")])
+def test_a_class_that_is_renamed_since_only_ipv4_is_now_probed_is_no_wider(bench, paged, grew):
+    pages = Pages(Events(bench.evidence).naming.renamed)
+    said = AlertEvent(switch="tor-1-1", seq=1, state="firing", at=0, **part(0.01, traffic_class=paged).part_fields())
+    pages.note(said, 0)
+    event = said.model_copy(update={"seq": 2, "traffic_class": paged.rpartition("/")[0] or None})
+    assert pages.numbered(event, said, 60, is_belied=True).grew == grew

@@ -165,15 +165,22 @@ class Events:
             kind="congestion" if fault["pattern"] == QUEUE else "loss",
             chip=int(self._site.graph.chip[ports_of_part(self._evidence.places, fault)[0]]) if is_chip else None,
             loss=Loss.measured(events := max(fault["events"], 1), events / fault["rate"]),
-            signature_missed=followed.large_missed,
+            **self.likeness(followed),
             **self._signature(fault, followed.aim),
             **self.naming.of_link(node, followed.port),
         )
 
+    def likeness(self, followed: Followed) -> dict[str, Any]:
+        """The fields of a `Part` that say, beside its signature, which probes must retest the fault."""
+        classes = sorted(self._dscps[traffic] for traffic in followed.class_odds)
+        return {"signature_missed": followed.large_missed, "signature_classes": classes}
+
     def to_follow(self, node: int, part: Part, now: float) -> Followed:
         """A fault that another localizer proved. This one takes some seconds to learn whether its link is in use."""
         fault, aim = self.read_signature(node, part)
-        return Followed(fault, aim, large_missed=part.signature_missed, unused_at=now)
+        followed = Followed(fault, aim, large_missed=part.signature_missed, unused_at=now)
+        followed.class_odds = {at: 0.0 for at, dscp in enumerate(self._dscps) if dscp in part.signature_classes}
+        return followed
 
     def read_signature(self, node: int, event: Part) -> tuple[np.void, Aim]:
         """The fault that an alert stands for. If its part cannot be found, the whole switch is followed."""

@@ -22,7 +22,7 @@ from hopsight.plan.site import Site
 
 LASTING_S = 1.0  # chosen: a loud fault nearby, which could take the same probes, is proved in less
 LEAST_LISTED = 3  # given: an alert rests on several probes
-FOLLOWED = "signature", "signature_peer", "signature_missed", "open_faults"
+FOLLOWED = "signature", "signature_peer", "signature_missed", "signature_classes", "open_faults"
 
 log = structlog.get_logger()
 

@@ -7,6 +7,7 @@ from weakref import WeakValueDictionary
 import numpy as np
 
 from hopsight.base.records import Part
+from hopsight.plan.classes import as_now_named
 from hopsight.plan.rounds import OVER_IPV6
 from hopsight.plan.site import Site
 from hopsight.topology.addresses import families_of
@@ -69,8 +70,10 @@ class Naming:
         return self._ports[key]
 
     def renamed(self, switch: str, part: Part) -> Part:
-        """That part of the switch, with the names that its link has in this topology. If its peer's name is gone, and
-        ports have none, it is the port at the same position."""
+        """That part of the switch, with the names that its link and class have in this topology. If its peer's name is
+        gone, and ports have none, it is the port at the same position."""
+        if (traffic := as_now_named(part.traffic_class, self._site.probing)) != part.traffic_class:
+            part = part.model_copy(update={"traffic_class": traffic})
         if not part.peer:
             return part
         site, node = self._site, self._site.fabric.number[switch]

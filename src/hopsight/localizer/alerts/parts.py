@@ -132,7 +132,7 @@ class Parts:
         """The fields of an event from which another localizer learns what to follow, beside its signature."""
         unended = _unended(trial, now)
         stored = [self._events.to_store(followed) for followed in unended] if len(unended) > 1 else []
-        return {"open_faults": stored, "signature_missed": trial.faults[0].large_missed}
+        return {"open_faults": stored, **self._events.likeness(trial.faults[0])}
 
     def _part_for(self, trial: Trial, link: Followed, now: float) -> Part | None:
         """The part for a bad link beside a quieter fault of the whole switch; None for any other."""

@@ -9,7 +9,7 @@ from hopsight.base.records import Reason
 from hopsight.localizer.bounds.loss_limit import LossLimit
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.evidence.side_links import LATE_S
+from hopsight.plan.rates import COUNT_AGE_S
 from hopsight.topology.routes import SIDE_PASSES
 
 
@@ -28,18 +28,19 @@ class SideLinkTest:
         )
 
     def lay_over(self, reasons: np.ndarray, now: float) -> None:
-        """Takes `watched` back from both ends of each link that does not pass, unless one already answers for it. A
-        link that is shut, or that loopbacks cannot visit, is listed as untested."""
+        """Takes `watched` back from both ends of each link that does not pass, whatever kept it from passing. No
+        test is due of a link that is shut or leads to a dead switch, nor of one whose own fault has an alert."""
         evidence, side = self._evidence, self._evidence.side_links
         if not len(side.ports):
             return
         passes, has_enough = self._verdicts(now)
         states = evidence.links.table["state"][[side.ports, evidence.site.graph.far_port[side.ports]]]
-        is_due = (states != State.shut).all(axis=0) & evidence.can_loop[side.ends].all(axis=0)
-        is_failed = ~passes & is_due & (reasons[side.ends] == Reason.watched).all(axis=0)
-        reasons[side.ends[:, is_failed & ~has_enough]] = Reason.too_few_probes
-        reasons[side.ends[:, is_failed & has_enough]] = Reason.loss_not_located
+        is_due = (states != State.shut).all(axis=0) & ~evidence.is_dead(now)[side.ends].any(axis=0)
+        is_due &= ~(side.have_faults(evidence.known) & (reasons[side.ends] == Reason.alert_open).any(axis=0))
+        is_failed = ~passes & is_due & (reasons[side.ends] == Reason.watched)
+        reasons[side.ends[is_failed & ~has_enough]] = Reason.too_few_probes
+        reasons[side.ends[is_failed & has_enough]] = Reason.loss_not_located
 
     def shown_sound_at(self, now: float) -> np.ndarray:
         """For each link that passes: a time after which a loopback was sent that crossed it both ways."""
-        return np.where(self._verdicts(now)[0], self._evidence.side_links.passed_at - LATE_S, -np.inf)
+        return np.where(self._verdicts(now)[0], self._evidence.side_links.passed_at - COUNT_AGE_S, -np.inf)

@@ -11,9 +11,9 @@ import numpy as np
 from hopsight.base.records import Reason
 from hopsight.localizer.bounds.loss_limit import LossLimit
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.upper_hosts import KEPT_S
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.tuning import QUIET_SHARE, RIVAL_ODDS, WINDOW_S
+from hopsight.plan.rates import COUNT_AGE_S
 
 
 class UpperHostTest:
@@ -24,18 +24,20 @@ class UpperHostTest:
 
     def lay_over(self, reasons: np.ndarray, now: float) -> None:
         """Takes `watched` back from those that do not pass."""
-        site, rates = self._evidence.site, self._evidence.known.faults["rate"]
+        site, rates, hosts = self._evidence.site, self._evidence.known.faults["rate"], self._evidence.upper_hosts
         promised, harmless = site.promise.loss, QUIET_SHARE * site.promise.loss
         for node in self._fault_at:
             if rates[node] or rates[site.graph.level < site.graph.level[node]].any():
                 self._fault_at[node] = now
             if reasons[node] != Reason.watched:
                 continue
-            answered, lost, gaps = self._evidence.upper_hosts.since(node, now - KEPT_S)
+            # Hosts that have no probed family can pass in no class.
+            is_due = hosts.has_class[node] | ~hosts.has_class[node].any()
+            answered, lost, gaps = hosts.since(node, now - hosts.window_s)[:, is_due]
             if self._limit.is_met(promised * answered, lost + gaps).all():
                 continue
-            odds = max(map(odds_against, lost / (answered + lost + 1), [harmless] * site.classes, lost))
-            if odds > RIVAL_ODDS and now - self._fault_at[node] > WINDOW_S:
+            odds = max(map(odds_against, lost / (answered + lost + 1), [harmless] * len(lost), lost))
+            if odds > RIVAL_ODDS and now - self._fault_at[node] > max(WINDOW_S, hosts.window_s + COUNT_AGE_S):
                 reasons[node] = Reason.last_hop_loss
             elif promised * answered.min() >= self._limit.clean:
                 reasons[node] = Reason.loss_not_located

@@ -199,8 +199,10 @@ class Baselines:
 
     def is_shed(self, now: float) -> bool:
         """Whether a prober or its wire is so far behind that too few probes are sent for switches to read healthy."""
-        paces = [baseline.counters.get("pace_percent", 100) for baseline in self.fresh(now).values()]
-        return bool(min(paces, default=100) < 100 * lean_pace(self._site.rates) - 1)
+        return any(
+            told.counters.get("pace_percent", 100) < 100 * (told.lean_pace or lean_pace(self._site.rates)) - 1
+            for told in self.fresh(now).values()
+        )
 
     def replies(self) -> np.ndarray:
         """The replies a second from each rack."""

@@ -44,6 +44,7 @@ from hopsight.localizer.tuning import (
     SILENT_S,
     SMALL_SHARE,
     TEST_RATE,
+    sought_under,
 )
 from hopsight.plan.site import Site
 from hopsight.topology.domains import domain_numbers, domains_of
@@ -60,7 +61,7 @@ class Evidence:
         self.links = Links(site, self.baselines.multipath, self.places, self.mirrors.shares, now)
         self.policers = Policers(site, self.baselines, self.mirrors, self.places, now)
         self.shadows = self.policers.shadows
-        self._started_at = now
+        self._started_at, self.sought = now, sought_under(site.promise.loss)
         self.known = Known.of(site, self.places, self.links, self.mirrors.shares)
         self.flows, self.history = Flows(self.known), History(self.places, self.mirrors.tallies)
         self.lacks_links = False  # the fleet has new ones, and the losses beside those are left out

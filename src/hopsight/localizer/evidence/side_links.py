@@ -5,13 +5,12 @@ import math
 import numpy as np
 
 from hopsight.cluster.messages import SideCounts
-from hopsight.localizer.tuning import RECENT_S, WINDOW_S
+from hopsight.localizer.evidence.known import Known
+from hopsight.localizer.tuning import RECENT_S
 from hopsight.plan.classes import on_side_links
+from hopsight.plan.rates import counted_s
 from hopsight.plan.site import Site
 from hopsight.topology.graph import side_ports
-
-LATE_S = 1.5  # derived: a count is at most about this old when it comes
-PERIODS = round((WINDOW_S - LATE_S) / RECENT_S)
 
 
 class SideLinks:
@@ -22,17 +21,19 @@ class SideLinks:
         ports = ports[graph.owner[ports] < graph.peer[ports]]
         self.ports = ports[site.scope.owned[graph.owner[ports]] | site.scope.owned[graph.peer[ports]]]
         self.ends = np.array([graph.owner[self.ports], graph.peer[self.ports]])
+        self._both_ports = np.array([self.ports, graph.far_port[self.ports]])
         self.has_class = on_side_links(site.fabric, site.probing, self.ends)
         self._link = {frozenset((names[one], names[other])): link for link, (one, other) in enumerate(self.ends.T)}
-        self._counts = np.zeros((PERIODS, 2, len(self.ports), site.classes))
-        self._periods = np.full(PERIODS, -math.inf)  # the one that each row of those is of
+        periods = int(counted_s(site.promise) / RECENT_S)
+        self._counts = np.zeros((periods, 2, len(self.ports), site.classes))
+        self._periods = np.full(periods, -math.inf)  # the one that each row of those is of
         self.passed_at = np.full(len(self.ports), -math.inf)
         self.lost_at = np.full((len(self.ports), site.classes), -math.inf)
 
     def hear(self, told: tuple[SideCounts, ...], now: float) -> None:
         if not told:
             return
-        row = (period := int(now / RECENT_S)) % PERIODS
+        row = (period := int(now / RECENT_S)) % len(self._periods)
         if self._periods[row] != period:
             self._periods[row], self._counts[row] = period, 0
         for counts in told:
@@ -41,6 +42,11 @@ class SideLinks:
                 self.passed_at[link] = now if counts.returned else self.passed_at[link]
                 self.lost_at[link, counts.traffic] = now if counts.lost else self.lost_at[link, counts.traffic]
 
+    def have_faults(self, known: Known) -> np.ndarray:
+        """For each link: whether a fault is known at one of its own two ports."""
+        faults = np.concatenate([known.faults[self.ends][..., None], known.others[self.ends]], axis=-1)
+        return np.asarray(((faults["port"] == self._both_ports[..., None]) & (faults["rate"] > 0)).any(axis=(0, 2)))
+
     def lately(self, now: float) -> np.ndarray:
         """The loopbacks that returned, and those that were lost; each by link and class."""
-        return np.asarray(self._counts[self._periods > now / RECENT_S - PERIODS].sum(axis=0))
+        return np.asarray(self._counts[self._periods > now / RECENT_S - len(self._periods)].sum(axis=0))

@@ -9,12 +9,11 @@ from hopsight.cluster.messages import UpperCounts
 from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.losses import SHOWN
 from hopsight.localizer.evidence.places import LEAVING, SIDE, WAY, Places
-from hopsight.localizer.tuning import FAULT_COST, QUIET_SHARE, SILENT_S, WINDOW_S
+from hopsight.localizer.tuning import FAULT_COST, QUIET_SHARE, SILENT_S
+from hopsight.plan.classes import upper_nics_with
+from hopsight.plan.rates import counted_s
 from hopsight.plan.site import Site
 from hopsight.topology.graph import DOWN, LOWER
-
-LATE_S = 1.5  # derived: a count is about this old when it comes, having waited for slow hosts
-KEPT_S = WINDOW_S - LATE_S
 
 
 class UpperHosts:
@@ -22,13 +21,16 @@ class UpperHosts:
         self._site, self._places = site, places
         known = (site.fabric.number[name] for name in site.fabric.upper_switches if name in site.fabric.number)
         self._heard = {node: deque[tuple[float, UpperCounts]]() for node in known if site.scope.owned[node]}
-        self.switches = list(self._heard)
+        self.switches, self.window_s = list(self._heard), counted_s(site.promise)
+        has_family, names = upper_nics_with(site.fabric, site.probing), np.array(site.fabric.upper_switches)
+        # For each such switch, the classes in whose family one of those hosts has an address.
+        self.has_class = {node: has_family[:, names == site.name_of(node)].any(axis=1) for node in self.switches}
 
     def hear(self, told: tuple[UpperCounts, ...], now: float) -> None:
         for counts in told:
             if (heard := self._heard.get(self._site.fabric.number.get(counts.switch, -1))) is not None:
                 heard.append((now, counts))
-                while heard[0][0] < now - KEPT_S:
+                while heard[0][0] < now - max(self.window_s, 2 * SILENT_S):
                     heard.popleft()
 
     def since(self, node: int, since: float) -> np.ndarray:

@@ -165,7 +165,7 @@ def lacks_witnesses(case: Case) -> bool:
 def may_be_sound_gear(case: Case) -> bool:
     """Whether a deep queue or a policer of IP-in-IP, for which the weighing does not allow, would leave such runs."""
     evidence, weighing, now = case.evidence, case.weighing, case.now
-    if look_alikes.is_like_a_deep_queue(evidence, weighing, now) or may_end_one_family(evidence, weighing):
+    if look_alikes.is_like_a_deep_queue(evidence, weighing, now) or may_end_one_family(evidence, weighing, now):
         return True
     is_loud = not case.is_dead and weighing.supposed_rate > LOUD
     is_like = case.are_only_loopbacks or (is_loud and policed.is_like_an_overrun_policer(case.own_losses))

@@ -2,17 +2,32 @@
 
 import numpy as np
 
+from hopsight.cluster.messages import PINNED, SCATTERED, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import changed
 from hopsight.localizer.evidence.losses import take
+from hopsight.localizer.evidence.places import PROBES
+from hopsight.localizer.inference.neighbours import could_lose
 from hopsight.localizer.inference.weigh import Weighing
-from hopsight.localizer.tuning import LEAST_EVENTS, LOUD, SURE, WIDE_MARGIN
+from hopsight.localizer.tuning import (
+    ACTIVE_S,
+    ENOUGH,
+    LARGE_SHARE,
+    LEAST_EVENTS,
+    LOUD,
+    RECENT_S,
+    SMALL_SHARE,
+    SURE,
+    TINY_SHARE,
+    WIDE_MARGIN,
+)
 from hopsight.topology.graph import UPPER, ports_of
 
 
-def may_end_one_family(evidence: Evidence, weighing: Weighing) -> bool:
+def may_end_one_family(evidence: Evidence, weighing: Weighing, now: float) -> bool:
     """Whether the switch may merely have stopped ending one family's tunnels. The other family shows its links to be
-    up, so they do not seem shut. It then loses that family's loopbacks from every side, and none of its routed
-    probes."""
+    up, so they do not seem shut. It then loses all of that family's loopbacks, of every size and from every side,
+    and none of its routed probes."""
     is_ipv6 = np.array([traffic.family == 6 for traffic in evidence.site.probing.classes.values()])
     if is_ipv6.all() or not is_ipv6.any() or weighing.fault["rate"] < LOUD:
         return False
@@ -21,6 +36,8 @@ def may_end_one_family(evidence: Evidence, weighing: Weighing) -> bool:
     if WIDE_MARGIN**2 * by_family.min() > by_family.max():
         return False
     logged, is_hit = evidence.log.after(since := weighing.rows["at"][0]), is_ipv6 == by_family.argmax()
+    if _has_survivors(own) or _spares_small(evidence, weighing, is_hit, now):
+        return False
     hops = np.minimum(logged["seen_at"][:, None] + np.arange(2), logged["hops"][:, None] - 1)
     near = logged["path"][np.arange(len(logged))[:, None], hops]
     is_here = near["node"] == node
@@ -32,3 +49,23 @@ def may_end_one_family(evidence: Evidence, weighing: Weighing) -> bool:
     routed = lost[lost["nic"] >= 0]
     spared, hit = np.bincount(is_hit[routed["traffic"]], routed["probes"], 2)
     return bool(hit < WIDE_MARGIN * (LEAST_EVENTS + spared))
+
+
+def _has_survivors(losses: np.ndarray) -> bool:
+    """Whether loopbacks keep getting through just after others of their run were lost."""
+    is_followed = (losses["flags"] & SCATTERED > 0) & (losses["nic"] < 0)
+    return bool(is_followed.sum() >= max(2 * LEAST_EVENTS, SMALL_SHARE * len(losses)))
+
+
+def _spares_small(evidence: Evidence, weighing: Weighing, is_hit: np.ndarray, now: float) -> bool:
+    """Whether small loopbacks of those classes have got through, in a count in which nearly all the large ones were
+    lost. The count must have begun after the loss did, and the loss must go on."""
+    node, fault = int(weighing.fault["node"]), weighing.fault
+    began_at, logged = evidence.history.counted_since[node], evidence.log.after(now - ACTIVE_S)
+    is_like = is_hit[logged["loss"]["traffic"]] & (logged["loss"]["nic"] < 0)
+    logged = take(logged, is_like & could_lose(evidence.places, changed(fault, sort=0), logged))
+    if fault["rate"] < LARGE_SHARE or not len(logged) or logged["at"][0] >= began_at:
+        return False
+    small = evidence.places.total[fault["place"], SORTS * np.flatnonzero(is_hit) + PINNED, PROBES].sum()
+    lost = logged["loss"]["probes"] @ ((logged["at"] >= began_at) & (logged["loss"]["large"] == 0))
+    return bool(small > ENOUGH and lost < TINY_SHARE * small and now - logged["at"][-1] < RECENT_S / 4)

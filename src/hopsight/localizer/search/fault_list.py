@@ -1,9 +1,12 @@
 """Where a new proof goes in a switch's list of faults. It replaces only a fault that was a name for the same losses."""
 
+from dataclasses import replace
+
 import numpy as np
 
-from hopsight.cluster.messages import LARGE, PINNED
+from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
+from hopsight.localizer.evidence.known import ANY, changed
 from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.evidence.places import BY_ALL
 from hopsight.localizer.inference.elsewhere import is_narrow, may_be_there
@@ -38,7 +41,11 @@ def put_first(evidence: Evidence, trial: Trial, proof: Proof, aim: Aim, now: flo
     if is_news or first is not old or trial.needs_proof:
         first.placed_at, first.had_company = now, False
     first.takes_small = (proof.shape.takes_small or (first.takes_small and not is_news)) and not new["sort"] & LARGE
-    first.fault, first.aim, first.proof, first.took_several_links = new, aim, proof, proof.shape.takes_several_links
+    if evidence.site.classes > 1:
+        earlier = [int(fault["traffic"]) for fault in (new, *(it.fault for it in same)) if fault["pattern"] != QUEUE]
+        first.class_odds = dict.fromkeys({*earlier, *(at for it in same for at in it.class_odds)} - {ANY}, 0.0)
+    first.fault, first.aim, first.proof = new, _in_lost_class(aim, proof), proof
+    first.took_several_links = proof.shape.takes_several_links
     first.weigh()
     for followed in trial.faults:
         if not followed.is_apart:  # these losses may have hidden its own
@@ -56,12 +63,21 @@ def add_beside(evidence: Evidence, trial: Trial, proof: Proof, aim: Aim, now: fl
     is_loud_link = new["port"] != NONE and new["precise"] > PRECISE_ODDS and new["rate"] > CHANGE * old.fault["rate"]
     if not is_loud_link or any(_is_same_fault(evidence, followed, proof, now) for followed in trial.faults):
         return False
+    aim = _in_lost_class(aim, proof)
     link = Followed(new, aim, proof, proved_at=now, large_missed=large_missed(evidence, trial.node), widens_alert=True)
     link.takes_small, link.next_row = proof.shape.takes_small and not new["sort"] & LARGE, evidence.log.end
-    link.count.unseen = probed_by(evidence.places, new)  # its losses so far are in its proof
+    link.count.unseen = probed_by(evidence.places, changed(new, traffic=link.traffic))  # its proof has their losses
     list_as_part(trial, link, now)
     trial.faults.append(link)
     return True
+
+
+def _in_lost_class(aim: Aim, proof: Proof) -> Aim:
+    """The aim, in a class that the fault has surely lost. An aim goes by the last loss, which may have been a stray."""
+    lost = np.bincount(proof.rows["loss"]["traffic"], minlength=aim.cell // SORTS + 1)
+    if lost[aim.cell // SORTS] >= min(lost.max(), 2):
+        return aim
+    return replace(aim, cell=SORTS * int(lost.argmax()) + aim.cell % SORTS)
 
 
 def list_as_part(trial: Trial, followed: Followed, now: float) -> None:

@@ -5,7 +5,8 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from hopsight.cluster.messages import LARGE, PINNED
+from hopsight.cluster.messages import LARGE, PINNED, SORTS
+from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.inference.patterns import QUEUE
 from hopsight.localizer.inference.proof import Proof
 from hopsight.localizer.search.aim import Aim
@@ -27,6 +28,7 @@ class Count:
     routed: tuple[float, float] = (0.0, 0.0)  # the routed probes there, and those whose loss would have been told
     share_of_lead: float = 1.0  # of the weighed losses, those that may be at its place
     odds: float = 0.0  # that it goes on
+    untested: float = 0.0  # of the `probed`, those that came while the trial rested, and are not yet in the odds
 
 
 @dataclass(eq=False)
@@ -59,6 +61,8 @@ class Followed:
     clean: float = 0.0  # the odds that it has ended
     retest_odds: float = math.inf  # the same, by probes like those that it took: see retest.py
     retested_at: float = -math.inf
+    tested_at: float = math.inf  # when its losses were last set against its probes, if its trial has rested since
+    class_odds: dict[int, float] = field(default_factory=dict)  # likewise, for each class that it once lost alone
 
     @property
     def port(self) -> int:
@@ -85,8 +89,18 @@ class Followed:
         return self.spell.seconds < ACTIVE_S
 
     @property
+    def traffic(self) -> int:
+        """The class whose probes show its end. One that fits every class may have lost only those that it was sent."""
+        return self.aim.cell // SORTS if self.fault["traffic"] == ANY else int(self.fault["traffic"])
+
+    @property
+    def untested_classes(self) -> list[int]:
+        """The other classes that it lost under an earlier proof, and in which it is not yet shown to be over."""
+        return [traffic for traffic, odds in self.class_odds.items() if odds < CLEAR_ODDS and traffic != self.traffic]
+
+    @property
     def is_retested(self) -> bool:
-        return bool(self.retest_odds >= CLEAR_ODDS)
+        return bool(self.retest_odds >= CLEAR_ODDS and not self.untested_classes)
 
     @property
     def is_short_of_odds(self) -> bool:
@@ -99,7 +113,8 @@ class Followed:
         So it is for congestion, which takes the most probes to rule out, and is only a warning."""
         is_plain = self.fault["rate"] > LOUD or self.fault["pattern"] == QUEUE
         odds = OVERDUE_ODDS if is_plain and self.spell.seconds > QUIET_S + 2 * ACTIVE_S else OVER_ODDS
-        return self.spell.is_long_enough and self.clean >= odds and now - self.spell.probed_at < 1 and self.is_retested
+        is_fresh = now - min(self.spell.probed_at, self.tested_at) < 1
+        return self.spell.is_long_enough and self.clean >= odds and is_fresh and self.is_retested
 
     def weigh(self) -> None:
         """Makes this the fault that its trial weighs."""

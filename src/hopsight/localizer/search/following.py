@@ -62,7 +62,6 @@ from hopsight.localizer.tuning import (
     RECENT_S,
     RIVAL_ODDS,
     SILENT_S,
-    SOUGHT,
     SURE,
     WATCH_RATE,
     WIDE_MARGIN,
@@ -82,6 +81,7 @@ log = structlog.get_logger()
 class Following:
     def __init__(self, evidence: Evidence, screen: Screen, trials: "Trials") -> None:
         self._evidence, self._screen, self._site, self._trials = evidence, screen, evidence.site, trials
+        self._sought = evidence.sought
 
     def tally_of(self, trial: Trial) -> np.ndarray:
         """The trial's losses and probes, with the count that is under way, which may last a minute. Readers take
@@ -100,9 +100,9 @@ class Following:
                 max(rate / WIDE_MARGIN, self._site.alerting.congestion / 2) / (RUN * QUEUE_DROPS[-1]) + 2 * BACKGROUND
             )
         if self._site.rates.marked < WATCH_RATE:  # the census alone cannot show that the promised loss is absent
-            return max(rate / WIDE_MARGIN, SOUGHT[QUIETER])
+            return max(rate / WIDE_MARGIN, self._sought[QUIETER])
         ports = 1 if port == NONE else max(width(graph, fault["node"], side_of(graph, port)) / 2, 1)
-        return min(max(rate / 2, SOUGHT[QUIETER]), ports * self._site.promise.loss / 2)
+        return min(max(rate / 2, self._sought[QUIETER]), ports * self._site.promise.loss / 2)
 
     def review_work(self, trial: Trial) -> None:
         if trial.worked_on is not None and not self._leads_to_work(trial.worked_on):
@@ -171,7 +171,7 @@ class Following:
         first = trial.fault
         if second and first is not None and is_narrow(first) and not NONE != second.fault["port"] == first["port"]:
             self._pursue(trial, second, now)
-        if first is not None and _has_unlocated_loss(trial, now):
+        if first is not None and _has_unlocated_loss(trial, self._sought[LOUDER], now):
             since, until = trial.unlocated
             trial.unlocated = since if now - until < SILENT_S else now, now
 
@@ -286,7 +286,7 @@ class Following:
         trial.proof, trial.wait = (proof, Wait.losses) if is_sure or waited_s > ACTIVE_S / 2 else (None, Wait.severity)
         if is_beside:
             trial.proof, trial.aim = None, trial.faults[0].aim
-        if fault["rate"] > WIDE_MARGIN * (SOUGHT[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
+        if fault["rate"] > WIDE_MARGIN * (self._sought[LOUDER] + self._evidence.known.faults["rate"][trial.node]):
             self._trials.drop_bystanders(trial.node)
         if is_new:
             self._trials.lift_doubts(trial.node, now)
@@ -294,7 +294,7 @@ class Following:
         if is_new:
             self._evidence.flows.count_afresh(trial.node, now)
             self._trials.reopen_links_beside(trial.node, now)
-        has_made_suspects = is_new and fault["pattern"] != QUEUE and fault["rate"] > SOUGHT[LOUDER] / 2
+        has_made_suspects = is_new and fault["pattern"] != QUEUE and fault["rate"] > self._sought[LOUDER] / 2
         if has_made_suspects:
             self._trials.withdraw_suspects_beside(trial.node)
         self._screen.tables.suspected[trial.node], self._trials.changes = 0, self._trials.changes + 1
@@ -327,9 +327,18 @@ class Following:
             self._screen.clear(trial.node, LOUDER)
             self._screen.tables.suspected[trial.node] = 0
             trial.move(Stage.followed, now)
-        longest_s = ACTIVE_S * SOUGHT[LOUDER] / min(SOUGHT[LOUDER], first.fault["rate"])
+        longest_s = ACTIVE_S * self._sought[LOUDER] / min(self._sought[LOUDER], first.fault["rate"])
         if is_clean or now - max(trial.lost_at, trial.began_at) > longest_s or has_enough(evidence, trial, now):
             self._trials.count_afresh(trial, now)
+
+    def count_while_resting(self, trial: Trial, now: float) -> None:
+        """Keeps the clocks of the clean spells going while new losses wait to be weighed. No spell can end an alert
+        until they have been."""
+        due = [followed for followed in trial.faults if now - followed.spell.probed_at > RECENT_S]
+        for followed in due if due and not self._is_out_of_sight(trial, now) else ():
+            followed.tested_at = min(followed.tested_at, followed.spell.probed_at)
+            followed.count.untested += self._count_probes(trial, followed, now)
+            count_retest(self._evidence, followed, trial.is_corrupting, now)
 
     def _explain_losses(self, trial: Trial, now: float) -> None:
         """Lets those of its faults that go on explain what other switches seem to lose."""
@@ -352,7 +361,8 @@ class Following:
     def _test(self, trial: Trial, followed: Followed, now: float) -> None:
         """One step of a cumulative-sum test of whether the fault has ended."""
         evidence, count, sought = self._evidence, followed.count, self.sought_of(followed.fault)
-        probed, before = self._count_probes(trial, followed, now), count.odds
+        probed, before = self._count_probes(trial, followed, now) + count.untested, count.odds
+        count.untested, followed.tested_at = 0.0, math.inf
         lost = self._count_losses(followed, probed, now)
         if followed.is_apart:
             count.odds += odds_of_loss(lost, probed, sought)
@@ -381,6 +391,7 @@ class Following:
         is_idle = any(evidence.leads_to_idle_prober(port, now) for port in (aim.to_prober, *aim.maybe_to_probers))
         if is_idle or (followed.port != NONE and evidence.is_drained(trial.node, followed.port, now)):
             count.unseen, count.probed, count.odds, followed.clean = crossed, 0.0, 0.0, 0.0
+            count.untested = 0.0
         if (more := crossed - count.unseen - count.probed) > 0:
             spell.note_probes(more, evidence.baselines.lapses.last_at(trial.node), now)
         count.probed += more
@@ -418,12 +429,12 @@ class Following:
             followed.spell.end(trial.began_at, now)
 
 
-def _has_unlocated_loss(trial: Trial, now: float) -> bool:
+def _has_unlocated_loss(trial: Trial, sought: float, now: float) -> bool:
     """Whether its lead would be due a page, and neither its proved faults nor any other known cause explains that."""
     if trial.lead is None or trial.is_explained or trial.is_masked or trial.is_congested:
         return False
     is_elsewhere = trial.second_at == now or all(it.is_apart or it.count.share_of_lead < 1 / 2 for it in trial.faults)
-    return bool(is_elsewhere and trial.is_doubted and trial.lead["rate"] > SOUGHT[LOUDER] / 2)
+    return bool(is_elsewhere and trial.is_doubted and trial.lead["rate"] > sought / 2)
 
 
 def _may_be_new_policer(trial: Trial, second: np.void) -> bool:

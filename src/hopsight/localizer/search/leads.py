@@ -38,7 +38,6 @@ from hopsight.localizer.tuning import (
     RIVAL_ODDS,
     SILENT_S,
     SMALL_SHARE,
-    SOUGHT,
     SURE,
     TINY_SHARE,
     WIDE_MARGIN,
@@ -241,7 +240,7 @@ def has_losses_unlike_a_queues(evidence: Evidence, followed: Followed, worked_on
     # A black hole takes loopbacks one by one, since each is a flow of its own.
     by_probes = (fault["pattern"] == RANDOM) | ((fault["pattern"] == FLOWS) & (rows["loss"]["nic"] < 0))
     lone = np.count_nonzero(by_probes & (rows["loss"]["together"] == 1))
-    return bool(lone >= max(2 * LEAST_EVENTS, SOUGHT[QUIETER] * probed))
+    return bool(lone >= max(2 * LEAST_EVENTS, evidence.sought[QUIETER] * probed))
 
 
 def second_fault(
@@ -251,4 +250,4 @@ def second_fault(
     if trial.fault is None or trial.aside is not None or not is_narrow(lead) or work[0] <= 0:
         return None
     found = weigh_elsewhere(evidence.known, trial.fault if is_narrow(trial.fault) else lead, rows, work)
-    return found if found and is_promising(found.fault) and found.fault["rate"] > SOUGHT[LOUDER] / 2 else None
+    return found if found and is_promising(found.fault) and found.fault["rate"] > evidence.sought[LOUDER] / 2 else None

@@ -67,6 +67,7 @@ STEADY_SHARE = 0.3  # chosen: of what is left at a policer, for each of the need
 ARMS_SHARE = 1 / 8  # chosen: of the marked probes, for all experiments together. New pages come first
 NEAR_PAGE_SHARE = 0.8  # chosen: of what is then left there, for the suspects that have lost marked probes
 NEW_PAGE_RATE = 1.5 * FULL_RATE  # measured: for a trial that is likely to page; more would come after its proof
+SPARED_LIMIT = FULL_RATE / 2  # chosen: the baseline spares a switch that lets fewer loopbacks a second through
 MOST_NEW_PAGES = 4  # chosen: a cell's, that get so much at once
 
 
@@ -140,7 +141,14 @@ class Dispatcher:
         boosts = join([self.boosts(), self._repeats(now)])
         few = now - self._evidence.policers.overrun_at < SILENT_S
         rows = join([pick(rows, rows["runs"] > 0), self._top_ups.streams(now), self._slow_count.streams(now)])
-        return messages.Orders(rows, self._avoided(now), limited, boosts=boosts, few_repeats=few, shadows=shadows)
+        orders = messages.Orders(rows, self._avoided(now), limited, boosts=boosts, few_repeats=few, shadows=shadows)
+        return orders._replace(crossed=self._crossed())
+
+    def _crossed(self) -> tuple[str, ...]:
+        """The ends of side links that the baseline spares only for a quiet fault. Nothing else tests those links."""
+        ends = np.intersect1d(self._evidence.side_links.ends, self.avoided.spared).astype(int)
+        is_roomy = self._evidence.policers.limits[LOOPBACKS, ends] >= SPARED_LIMIT
+        return tuple(map(self._site.name_of, ends[is_roomy].tolist()))
 
     def _give_shadows(self, now: float) -> np.ndarray:
         """Shares out the shadows. They cost the analyzers nothing, so they have an allowance of their own. Most of it,
@@ -313,7 +321,7 @@ class Dispatcher:
         ports = {*evidence.links.having(State.blocked, State.shut, State.dead).tolist()}
         limits = evidence.policers.limits
         nodes = {*evidence.unreachable, *np.flatnonzero(limits[LOOPBACKS] < LEAST_LOOPED).tolist()}
-        spared = {*np.flatnonzero(limits[LOOPBACKS] < FULL_RATE / 2).tolist()}
+        spared = {*np.flatnonzero(limits[LOOPBACKS] < SPARED_LIMIT).tolist()}
         self._faulty_links.review(self._trials.values())
         for node, trial in self._trials.items():
             if (fault := trial.main_fault) is None or now - trial.lost_at > ACTIVE_S or node >= switches:

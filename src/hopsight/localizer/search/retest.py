@@ -7,10 +7,10 @@ is off or a link is shut, the other probes show nothing, and the alert stays ope
 
 import numpy as np
 
-from hopsight.cluster.messages import LARGE, PINNED
+from hopsight.cluster.messages import LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.damage import reached_damaged
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import is_hit
+from hopsight.localizer.evidence.known import changed, is_hit
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES, SIDE, WAY, Places
 from hopsight.localizer.inference.patterns import QUEUE
@@ -62,9 +62,8 @@ def is_at_hosts(places: Places, fault: np.void) -> bool:
 
 def is_met(evidence: Evidence, followed: Followed, now: float) -> bool:
     """Whether probes like those that it took are getting to its place just now."""
-    fault, alike = followed.fault, _probes_a_second(evidence, followed, now)
-    rates = evidence.places.rates(np.array([fault["place"]]), now)[0, :, PROBES]
-    there = sum(rate for cell, rate in enumerate(rates) if is_hit.py_func(fault, cell))
+    fault, alike = followed.fault, _probes_a_second(evidence, followed, followed.traffic, now)
+    there = _at_place(evidence, fault, followed.traffic, now)
     return bool(there > 1 and (alike is None or alike > 1) and not is_out_of_use(evidence, fault, now))
 
 
@@ -73,14 +72,25 @@ def count_retest(evidence: Evidence, followed: Followed, is_corrupting: bool, no
     right probes may have been sent in those. Damage from an earlier switch hides a corrupting one's own."""
     is_first, seconds, followed.retested_at = np.isinf(followed.retested_at), min(now - followed.retested_at, 1.0), now
     if is_first or followed.is_going_on or (is_corrupting and followed.fault["node"] in reached_damaged(evidence, now)):
-        followed.retest_odds = 0.0
-    elif not followed.is_retested:
-        rate = _probes_a_second(evidence, followed, now)
+        followed.retest_odds, followed.class_odds = 0.0, dict.fromkeys(followed.class_odds, 0.0)
+        return
+    if followed.retest_odds < CLEAR_ODDS:
+        rate = _probes_a_second(evidence, followed, followed.traffic, now)
         followed.retest_odds += CLEAR_ODDS if rate is None else seconds * rate * followed.fault["rate"]
+    for traffic in followed.untested_classes:
+        rate = _probes_a_second(evidence, followed, traffic, now)
+        rate = _at_place(evidence, followed.fault, traffic, now) if rate is None else rate
+        followed.class_odds[traffic] += seconds * rate * followed.fault["rate"]
 
 
-def _probes_a_second(evidence: Evidence, followed: Followed, now: float) -> float | None:
-    """The rate of probes like the lost ones at the fault's place; None if any probe there will do."""
+def _at_place(evidence: Evidence, fault: np.void, traffic: int, now: float) -> float:
+    """The probes a second of that class that the fault would take its share of."""
+    fault, rates = changed(fault, traffic=traffic), evidence.places.rates(np.array([fault["place"]]), now)[0, :, PROBES]
+    return float(sum(rate for cell, rate in enumerate(rates) if is_hit.py_func(fault, cell)))
+
+
+def _probes_a_second(evidence: Evidence, followed: Followed, traffic: int, now: float) -> float | None:
+    """The rate of probes like the lost ones at the fault's place, in that class; None if any of that class will do."""
     fault, like, places = followed.fault, like_the_lost(followed), evidence.places
     node, at = int(fault["node"]), np.array([fault["place"]])
     if fault["pattern"] == QUEUE or (like.port == NONE and not like.cell & LARGE):
@@ -93,7 +103,7 @@ def _probes_a_second(evidence: Evidence, followed: Followed, now: float) -> floa
         return None  # only the census is sent, which is not counted by port
     if like.port != NONE:
         at = places.of_port[like.port, 0] + np.array([ENTERING, LEAVING])
-    cells = np.arange(places.total.shape[1])
+    cells = SORTS * traffic + np.arange(SORTS)
     if like.cell & LARGE:
         cells = cells[(cells & LARGE > 0) & (cells & PINNED <= like.cell & PINNED)]
     return float(places.rates(at, now)[:, cells, PROBES].sum(axis=1).min())

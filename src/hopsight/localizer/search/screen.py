@@ -57,7 +57,7 @@ LOSSES_PER_NIC = 2  # chosen: a NIC's share of its rack's losses is measured ove
 UNSEEN_LOSSES = 0.2  # chosen: in that share, for a NIC that has had none
 REPEAT_NOISE = 5e-4  # chosen: the noise that a port is given for each loss beyond its share
 # Derived. For a strong suspect, a ToR's noise counts no higher, or a fault that was slow to show stays hidden.
-MOST_TOR_NOISE = SOUGHT[LOUDER] / WIDE_MARGIN
+MOST_TOR_NOISE = 1 / WIDE_MARGIN  # of the louder sought loss
 LONGER_MEMORY = 6  # measured: a large fleet has many noisy racks, so it measures noise over this many times the losses
 BATCH_S = 0.04  # derived: the losses of one follow-up round are told together, ahead of the probes between them
 LONGEST_BATCH_S = 0.6  # derived: after a longer tick a localizer counts as stalled
@@ -82,6 +82,7 @@ class Tables(NamedTuple):
     noise_memory: float  # the losses over which noise is measured
     at_nics: np.ndarray  # for each NIC, its unmarked losses, fading with those of its rack
     is_tor: np.ndarray  # for each node
+    sought: tuple[float, float]  # as in `Evidence`
 
 
 class Screen:
@@ -94,7 +95,7 @@ class Screen:
             np.zeros(nodes), max(SUSPECT_ODDS + math.log(evidence.site.scope.fleet_nodes), float(LEAST_SUSPECT_ODDS)),
             ENOUGH * between(1, LONGER_MEMORY, crowding),
             np.zeros(len(evidence.site.graph.nic_port), np.float32),
-            np.isin(range(nodes), range(evidence.site.fabric.first_tor, len(evidence.site.fabric))),
+            np.isin(range(nodes), range(evidence.site.fabric.first_tor, len(evidence.site.fabric))), evidence.sought,
         )  # fmt: skip
         self.leads: list[tuple[np.void, bool]] = []  # lost loopbacks whose routes are to be boosted; whether marked
         self._boosted: dict[int, int] = {}  # the losses on each route that was lately boosted, by its key
@@ -165,20 +166,25 @@ class Screen:
     def likeliest(self, node: int) -> tuple[int, int] | None:
         """The way and cell of a node's worst test, if that still points to the promised loss, with the probes since its
         last loss taken off."""
-        odds, way, cell, spread = _worst_test(self.tables.tests, self.tables.probes, int(node))
+        odds, way, cell, spread = self._worst_test(node)
         return (way, cell) if max(odds, spread) > self.tables.needed else None
+
+    def _worst_test(self, node: int) -> tuple[float, int, int, float]:
+        found: tuple[float, int, int, float]
+        found = _worst_test(self.tables.tests, self.tables.probes, int(node), self.tables.sought[LOUDER])
+        return found
 
     def odds_now(self, nodes: slice, tier: int) -> np.ndarray:
         """Each test's odds by node, way and class, for either size, with the probes since its last loss taken off."""
         tests, probes = self.tables.tests[nodes], np.cumsum(self.tables.probes[nodes, ..., ::-1], axis=-1)[..., ::-1]
         return np.asarray(
-            (tests["odds"][..., tier] - SOUGHT[tier] * (probes - tests["at_probes"]).clip(0)).max(axis=-1)
+            (tests["odds"][..., tier] - self.tables.sought[tier] * (probes - tests["at_probes"]).clip(0)).max(axis=-1)
         )
 
     def is_strong(self, node: int) -> bool:
         """Whether the node is well past the bar, by losses all over the switch. Boosts take a fault there within a
         second. Background and full queues seldom do: a queue takes its probes from one port or a few."""
-        return bool(_worst_test(self.tables.tests, self.tables.probes, int(node))[3] > self.tables.needed + STRONG_ODDS)
+        return bool(self._worst_test(node)[3] > self.tables.needed + STRONG_ODDS)
 
     def forget_loopbacks(self, nodes: np.ndarray) -> None:
         """Clears the odds that lost loopbacks gave those switches, which would take half a minute to fade."""
@@ -194,7 +200,7 @@ class Screen:
 
     def forget_loud(self, node: int) -> np.ndarray:
         """Clears and returns the other nodes that seemed to lose much, until a loud cause at this one was known."""
-        nodes = _forget_loud(self.tables.tests.reshape(len(self.tables.tests), -1))
+        nodes = _forget_loud(self.tables.tests.reshape(len(self.tables.tests), -1), self.tables.sought[LOUDER])
         nodes = nodes[nodes != node]
         self.tables.suspicions["excess"][nodes] = 0
         return np.asarray(nodes)
@@ -242,12 +248,12 @@ def _add_probes(rates, seconds, marked, probes):
 
 
 @hot
-def _worst_test(tests, probes, node):
+def _worst_test(tests, probes, node, sought):
     """The odds, way and cell of the node's test that points most to the promised loss; and the most `spread`."""
     worst, spread = (-np.inf, 0, 0), -np.inf
     for way, traffic, size in np.ndindex(tests.shape[1:]):
         test, own = tests[node, way, traffic, size], probes[node, way, traffic]
-        since = SOUGHT[LOUDER] * max(own[LARGE] + own[0] * (not size) - test["at_probes"], 0.0)
+        since = sought * max(own[LARGE] + own[0] * (not size) - test["at_probes"], 0.0)
         odds, spread = test["odds"][LOUDER] - since, max(spread, test["spread"] - since)
         if odds > worst[0]:
             worst = odds, way, SORTS * traffic + size + PINNED * (way not in (DOWN, UP))
@@ -255,11 +261,11 @@ def _worst_test(tests, probes, node):
 
 
 @kernel
-def _forget_loud(tests):
+def _forget_loud(tests, sought):
     was_loud = np.zeros(len(tests), np.bool_)
     for node in range(len(tests)):
         for test in tests[node]:
-            if test["lost"] > LEAST_EVENTS + SOUGHT[LOUDER] * test["probed"]:
+            if test["lost"] > LEAST_EVENTS + sought * test["probed"]:
                 test["lost"] = test["noise"] = test["spread"] = test["odds"][:] = 0
                 was_loud[node] = True
     return np.flatnonzero(was_loud)
@@ -287,8 +293,8 @@ def _advance(known, tables, hop, size, seconds, batch_s):
     )
     test["lost"], test["probed"] = test["lost"] * fade, (test["probed"] + more / 2) * fade + more / 2
     for tier in range(len(SOUGHT)):
-        test["odds"][tier] = max(test["odds"][tier] - SOUGHT[tier] * more, -SOUGHT[tier] * batch)
-    test["spread"] = max(test["spread"] - SOUGHT[LOUDER] * more, -SOUGHT[LOUDER] * batch)
+        test["odds"][tier] = max(test["odds"][tier] - tables.sought[tier] * more, -tables.sought[tier] * batch)
+    test["spread"] = max(test["spread"] - tables.sought[LOUDER] * more, -tables.sought[LOUDER] * batch)
     noise = _noise(test["lost"], test["probed"])
     test["noise"] = min(test["noise"], noise) if test["odds"][LOUDER] > 0 else noise
     return test
@@ -315,7 +321,7 @@ def _suspected(known, tables, node):
     takes others too. What it takes there would make suspects of its whole pod, for as long as it lasts."""
     fault = known.faults[node]
     may_be_wider = fault["port"] == NONE and fault["pattern"] != QUEUE
-    return max(tables.suspected[node], min(fault["rate"], SOUGHT[LOUDER]) * may_be_wider)
+    return max(tables.suspected[node], min(fault["rate"], tables.sought[LOUDER]) * may_be_wider)
 
 
 @inner
@@ -349,10 +355,10 @@ def _gap_at_lowest(graph, tables, row):
 
 
 @inner
-def _share(test, gap):
+def _share(test, gap, sought):
     """How much of a loss counts at a switch above its rack. Some racks always lose many probes in a row. Were those
     also noise at the borders and probers, they would hide every other rack's losses."""
-    return min(WIDE_MARGIN * gap * max(test["noise"], SOUGHT[LOUDER]), 1.0)
+    return min(WIDE_MARGIN * gap * max(test["noise"], sought), 1.0)
 
 
 @inner
@@ -370,6 +376,8 @@ def _rate_by_hosts(row):
 
 @hot
 def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead):
+    sought = tables.sought
+    most_at_tor = MOST_TOR_NOISE * sought[LOUDER]
     for number, row in enumerate(rows):
         loss, path = row["loss"], row["path"][: row["hops"]]
         is_policed = loss["flags"] & TAIL and loss["together"] > 1
@@ -384,16 +392,16 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                 noise = _advance(known, tables, hop, size, seconds, batch_s)["noise"] * is_noise
                 least, most = min(least, noise), max(most, noise)
                 noise *= of_rack if hop["node"] == path[loss["outward_hops"]]["node"] else 1
-                at_port = max(at_port, min(noise, MOST_TOR_NOISE) if tables.is_tor[hop["node"]] else noise)
+                at_port = max(at_port, min(noise, most_at_tor) if tables.is_tor[hop["node"]] else noise)
             suspected += _weight(row, hop) * _suspected(known, tables, hop["node"])
-        is_lead[number] = loss["flags"] == UNMARKED and loss["nic"] < 0 and causes + suspected < SOUGHT[LOUDER]
+        is_lead[number] = loss["flags"] == UNMARKED and loss["nic"] < 0 and causes + suspected < sought[LOUDER]
         strength = LOOPED_SHARE if loss["nic"] < 0 and loss["flags"] & UNMARKED else 1.0
         lowest, gap = _gap_at_lowest(known.places.graph, tables, row)
         for tier in range(len(SOUGHT)):
             noise, best = (
                 most
                 if tier == LOUDER
-                else min(max(least, BACKGROUND), SOUGHT[QUIETER] / 2) + most * (most > SOUGHT[LOUDER] / 2),
+                else min(max(least, BACKGROUND), sought[QUIETER] / 2) + most * (most > sought[LOUDER] / 2),
                 -np.inf,
             )
             for turn in range(2):  # only the likeliest on its path become suspects
@@ -407,13 +415,15 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                             its_loss = _suspected(known, tables, node)
                             own = _weight_at(row, node) if its_loss else weight
                             others += max(suspected - own * its_loss, 0)
-                            share = _share(test, gap) if known.places.graph.level[node] < lowest else 1.0
-                            test["odds"][tier] += share * loss["events"] * math.log1p(weight * SOUGHT[tier] / others)
-                            prior = priors[number] * (tier == LOUDER and causes < SOUGHT[LOUDER] and is_near)
+                            share = (
+                                _share(test, gap, sought[LOUDER]) if known.places.graph.level[node] < lowest else 1.0
+                            )
+                            test["odds"][tier] += share * loss["events"] * math.log1p(weight * sought[tier] / others)
+                            prior = priors[number] * (tier == LOUDER and causes < sought[LOUDER] and is_near)
                             test["odds"][tier] = min(test["odds"][tier] + prior, MOST_ODDS * tables.needed)
                             if tier == LOUDER:
                                 others += at_nic + at_port - most
-                                gain = share * loss["events"] * math.log1p(weight * SOUGHT[tier] / others)
+                                gain = share * loss["events"] * math.log1p(weight * sought[tier] / others)
                                 test["spread"] = min(
                                     test["spread"] + is_near * strength * gain + prior, MOST_ODDS * tables.needed
                                 )
@@ -424,7 +434,7 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                             continue
                         # A busy test has more chances to pass any threshold.
                         rates = tables.rates[node, way, traffic]
-                        chances = max(SOUGHT[tier] * (rates[LARGE] + rates[0] * (not size)), 1)
+                        chances = max(sought[tier] * (rates[LARGE] + rates[0] * (not size)), 1)
                         excess, found = odds - tables.needed - math.log(chances), tables.suspicions[node, tier]
                         best = max(best, excess)
                         if turn and excess > max(best - 1, found["excess"] * (found["at"] > now - 1)):

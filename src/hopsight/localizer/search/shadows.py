@@ -13,7 +13,7 @@ from hopsight.localizer.search.sighted import aim_at_way
 from hopsight.localizer.search.streams import BOUNCED, HOMEWARD, ROUTED, SHORT_RUN, ZIGZAG, Stream, Streams
 from hopsight.localizer.search.trial import Aim, Trial
 from hopsight.localizer.search.trials import Trials
-from hopsight.localizer.tuning import CLEAR_ODDS, CRITICAL_ODDS, FULL_RATE, SEARCH_STEP, SOUGHT
+from hopsight.localizer.tuning import CLEAR_ODDS, CRITICAL_ODDS, FULL_RATE, SEARCH_STEP
 from hopsight.plan.rounds import RUN
 from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, ports_of
 
@@ -75,7 +75,7 @@ class ShadowStreams:
         yet. Among many faults each of the baseline's losses says little, and it takes seconds to make one."""
         tests, probes = self._screen.tables.tests, self._screen.tables.probes
         since = (np.stack([probes.sum(axis=-1), probes[..., LARGE]], axis=-1) - tests["at_probes"]).clip(0)
-        screened = (tests["odds"][..., LOUDER] - SOUGHT[LOUDER] * since).max(axis=-1).clip(0, CLEAR_ODDS)
+        screened = (tests["odds"][..., LOUDER] - self._evidence.sought[LOUDER] * since).max(axis=-1).clip(0, CLEAR_ODDS)
         odds = screened + shadowed
         odds[(screened == 0) & (shadowed < 1)] = odds[but] = odds[len(self._site.fabric) :] = -math.inf
         odds[~self._trials.may_try] = -math.inf

@@ -12,7 +12,7 @@ from hopsight.localizer.inference.shadows.window import Window
 from hopsight.localizer.inference.work import MOST_WORK
 from hopsight.localizer.search.screen import LOUDER
 from hopsight.localizer.search.trial import Aim
-from hopsight.localizer.tuning import QUIET_SHARE, SOUGHT
+from hopsight.localizer.tuning import QUIET_SHARE
 from hopsight.plan.site import Site
 from hopsight.topology.graph import BOUNCE, NONE, UPPER, side_of
 
@@ -26,7 +26,7 @@ class Sighted(dict[int, Sighting]):
 
     def __init__(self, evidence: Evidence) -> None:
         self._evidence, self._due_at, self._seen_at = evidence, -math.inf, dict[int, float]()
-        self.window = Window({}, evidence.places)  # as it was last explained
+        self.window = Window({}, evidence.places, evidence.sought[LOUDER])  # as it was last explained
         self.likely: set[int] = set()  # the nodes in that explanation, sighted or not
 
     def review(self, now: float) -> bool:
@@ -35,7 +35,7 @@ class Sighted(dict[int, Sighting]):
             return False
         evidence = self._evidence
         evidence.shadows.forget_old(now)
-        self.window = Window(evidence.shadows.spans, evidence.places)
+        self.window = Window(evidence.shadows.spans, evidence.places, evidence.sought[LOUDER])
         work = np.full(1, READING_WORK)
         sightings, self.likely = sightings_in(self.window, QUIET_SHARE * evidence.site.alerting.critical, work)
         self._due_at = now + max(READING_S, (READING_WORK - float(work[0])) / READING_SHARE)
@@ -47,7 +47,7 @@ class Sighted(dict[int, Sighting]):
 
     def aim_of(self, node: int) -> Aim | None:
         """An aim at large probes like the lost shadows. None unless a few marked losses may make a new page of it."""
-        if not (sighting := self.get(node)) or sighting.rate < SOUGHT[LOUDER] / 2:
+        if not (sighting := self.get(node)) or sighting.rate < self._evidence.sought[LOUDER] / 2:
             return None
         site, places, way, port = self._evidence.site, self._evidence.places, sighting.way, NONE
         for each in np.flatnonzero((sighting.causes[0]["place"] - places.of_port[:, 0]) >> 1 == 0).tolist():

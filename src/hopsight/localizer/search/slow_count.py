@@ -11,7 +11,7 @@ from hopsight.localizer.bounds.healthy import LossBounds
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.search.screen import QUIETER, Screen
 from hopsight.localizer.search.top_ups import KINDS, are_possible, streams_for
-from hopsight.localizer.tuning import LEAST_EVENTS, RECENT_S, SOUGHT, WINDOW_S
+from hopsight.localizer.tuning import LEAST_EVENTS, RECENT_S, WINDOW_S
 from hopsight.topology.graph import BOUNCE, DOWN, UP
 
 LEAST_ODDS = 1.8  # derived: just over what one loss gives
@@ -36,7 +36,9 @@ class SlowCount:
     def _is_background_quiet(self) -> bool:
         """Where most paths lose nearly as much as is sought, more probes on them would tell nothing."""
         lost = self._bounds.unheard.heard[self._tors, UP].clip(max=LEAST_EVENTS).sum()
-        return bool(lost < SOUGHT[QUIETER] / 3 * WINDOW_S * self._evidence.baselines.rates[self._tors, UP].sum())
+        return bool(
+            lost < self._evidence.sought[QUIETER] / 3 * WINDOW_S * self._evidence.baselines.rates[self._tors, UP].sum()
+        )
 
     def _choose(self) -> np.ndarray:
         """The extra probes for the ToRs that may have very slight loss, the likeliest first. One that is being tried

@@ -105,7 +105,7 @@ def _telling_probes(evidence: Evidence, followed: Followed) -> np.void:
     """The fault, narrowed to the probes that can show its end. Without loopbacks only replies go up, which are
     small, and it may have been shown on large probes alone."""
     fault = followed.fault
-    telling = over_all_members(evidence.places, fault)
+    telling = changed(over_all_members(evidence.places, fault), traffic=followed.traffic)
     if not followed.takes_small and (is_on_bundle(evidence.places, fault) or not evidence.can_loop_at(fault)):
         telling["sort"] |= followed.aim.cell & LARGE
     return telling

@@ -45,11 +45,11 @@ from hopsight.localizer.tuning import (
     SHUT_S,
     SILENT_S,
     SMALL_SHARE,
-    SOUGHT,
     TEST_RATE,
     WATCH_RATE,
 )
 from hopsight.plan.rounds import RUN
+from hopsight.topology.addresses import families_of
 from hopsight.topology.domains import domain_at
 from hopsight.topology.fabric import EGRESS_NONE
 from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, LOWER, NONE, UP, UPPER, ports_of, side_of, width
@@ -76,12 +76,12 @@ class Stream(NamedTuple):
     flows: Flows = ()  # if it is TRACED
 
 
-def _lacks_only_controls(trial: Trial) -> bool:
+def _lacks_only_controls(trial: Trial, sought: float) -> bool:
     """Whether a whole switch has had enough losses for its first page, and a rival would explain them too."""
     lead = trial.lead
     if lead is None or trial.fault is not None or trial.wait is not Wait.rival:
         return False
-    may_page = lead["pattern"] == RANDOM and SOUGHT[LOUDER] / 2 < lead["rate"] < LOUD
+    may_page = lead["pattern"] == RANDOM and sought / 2 < lead["rate"] < LOUD
     return bool(may_page and lead["port"] == NONE and lead["events"] > ENOUGH)
 
 
@@ -95,7 +95,7 @@ def _is_held_up(trial: Trial) -> bool:
 class Streams:
     def __init__(self, evidence: Evidence, trials: Trials, traced: TracedFlows | None = None) -> None:
         self._evidence, self._trials, self._site, self._random = evidence, trials, evidence.site, Random(0)
-        self._traced = traced
+        self._traced, self._sought = traced, evidence.sought[LOUDER]
 
     def of_trial(self, trial: Trial, now: float) -> list[Stream]:
         """The marked probes that a trial calls for. A fault that is not kept apart is probed for its end only once the
@@ -120,11 +120,13 @@ class Streams:
         faults = [(trial, followed) for trial in self._trials.values() for followed in trial.faults]
         overdue = [stream for trial, it in faults if it.is_short_of_odds for stream in self._following(trial, it, now)]
         untested = [(trial, it) for trial, it in faults if it.spell.seconds > QUIET_S / 2 and not it.is_retested]
-        return overdue + [self._retest(*each) for each in untested]
+        overdue += [self._retest(trial, it, it.traffic) for trial, it in untested if it.retest_odds < CLEAR_ODDS]
+        return overdue + [self._retest(trial, it, traffic) for trial, it in untested for traffic in it.untested_classes]
 
-    def _retest(self, trial: Trial, followed: Followed) -> Stream:
+    def _retest(self, trial: Trial, followed: Followed, traffic: int) -> Stream:
         """Probes like those that the fault took, where following it has sent too few: see retest.py."""
         like, graph, rate = like_the_lost(followed), self._site.graph, max(1 / float(followed.fault["rate"]), TEST_RATE)
+        like.cell = SORTS * traffic + like.cell % SORTS
         like.port = like.port if like.port != NONE else followed.aim.port
         is_link = like.port != NONE and graph.peer[like.port] < len(self._site.fabric)
         if like.cell & (LARGE | PINNED) != LARGE:
@@ -187,7 +189,17 @@ class Streams:
             streams += self._for_hidden_links(lead, aim, rate / 2, run, now)
         if trial.fault is not None and not trial.is_active(now):  # a new suspicion must not keep an old alert open
             streams += self._following(trial, trial.faults[0], now)
+        streams += self._small_loopbacks(trial)
         return streams + self._for_repeats(trial, now) + self._over_one_link(trial, 2 * rate)
+
+    def _small_loopbacks(self, trial: Trial) -> list[Stream]:
+        """On dual stack, small loopbacks for a suspect that loses nearly all the large ones of one family. Only those
+        show that it still ends that family's tunnels: see one_tunnel.py."""
+        lead, aim = trial.lead, trial.aim
+        is_total = lead is not None and lead["rate"] > GROSS_LOSS and aim.cell % SORTS == LARGE | PINNED
+        if not (is_total and trial.fault is None and len(families_of(self._site.fabric)) > 1):
+            return []
+        return [self.aimed(trial.node, replace(aim, cell=aim.cell & ~LARGE), WATCH_RATE, RUN)]
 
     def _over_one_link(self, trial: Trial, rate: float) -> list[Stream]:
         """A stream down one link at a time, while heavy damage is put on a whole switch. Among few links every loopback
@@ -204,7 +216,7 @@ class Streams:
         """Whether the suspect's loss may be of large probes only. A ToR may get few small probes, so the screen's
         losses do not show that small ones are lost too. A trial with those alone would clear one that has bit errors,
         or find too low a rate."""
-        is_low = trial.lead is None or not trial.is_promising or trial.lead["rate"] < SOUGHT[LOUDER] / 2
+        is_low = trial.lead is None or not trial.is_promising or trial.lead["rate"] < self._sought / 2
         return bool(self._is_tor(trial.node) and is_low and not aim.cell & LARGE)
 
     def _may_be_deep_queue(self, trial: Trial) -> bool:
@@ -256,7 +268,7 @@ class Streams:
             return False
         turned = self._evidence.places.own(node)[WAY + BOUNCE, trial.aim.cell | PINNED | LARGE]
         if lead is None:
-            return bool(turned[PROBES] * SOUGHT[LOUDER] < CLEAR_ODDS)
+            return bool(turned[PROBES] * self._sought < CLEAR_ODDS)
         due = turned[RUNS if lead["pattern"] == OUTAGE else PROBES] * min(lead["rate"], LOUD)
         return bool(due <= CLEAR_ODDS * (1 + is_unseen) and (is_unseen or lead["slot"] == BY_WAY))
 
@@ -484,11 +496,11 @@ class Streams:
         """Some ToRs below a suspect, if it waits on all of those alike, and one of them on it or its level. Both may be
         faulty. That one then loses by every way, and its many probes outweigh the usual controls of the rest."""
         graph = self._site.graph
-        if trial.rival != NONE or not _lacks_only_controls(trial):
+        if trial.rival != NONE or not _lacks_only_controls(trial, self._sought):
             return []
         below = graph.peer[ports_of(graph, trial.node, LOWER)].tolist()
         tried = (self._trials[node] for node in below if node in self._trials and self._is_tor(node))
-        waiting = {it.node for it in tried if it.rival in (trial.node, NONE) and _lacks_only_controls(it)}
+        waiting = {it.node for it in tried if it.rival in (trial.node, NONE) and _lacks_only_controls(it, self._sought)}
         others = [node for node in below if node not in waiting] if waiting else []
         return self._random.sample(others, min(len(others), CONTROL_TORS))
 
@@ -602,9 +614,9 @@ class Streams:
         return [Stream(DETOUR, int(graph.peer[other]), TEST_RATE, cell, SHORT_RUN, via) for via in (port, other)]
 
     def of_side_links(self, now: float) -> list[Stream]:
-        """Streams over each side link that has just lost unmarked loopbacks which nothing explains."""
+        """Streams over each side link that has just lost unmarked loopbacks, and is not known to be faulty."""
         evidence, side, states = self._evidence, self._evidence.side_links, self._evidence.links.table["state"]
-        is_sought = (evidence.can_loop & (evidence.known.faults["rate"] == 0))[side.ends].all(axis=0)
+        is_sought = evidence.can_loop[side.ends].all(axis=0) & ~side.have_faults(evidence.known)
         is_sought &= np.maximum(states[side.ports], states[self._site.graph.far_port[side.ports]]) < State.blocked
         losing = np.argwhere((side.lost_at > now - SILENT_S / 2) & is_sought[:, None]).tolist()
         rate, streams = FULL_RATE / SEARCH_STEP / max(2, len(losing)), []

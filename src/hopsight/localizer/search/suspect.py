@@ -16,7 +16,6 @@ from hopsight.localizer.tuning import (
     HEALTHY_ODDS,
     LEAST_EVENTS,
     LOUD,
-    SOUGHT,
 )
 from hopsight.topology.graph import NONE
 
@@ -83,10 +82,10 @@ class Suspect:
             assert stage in NEXT_STAGES[self.stage]
             self.stage, self.staged_at = stage, now
 
-    def has_fallen(self, lead: np.void) -> bool:
+    def has_fallen(self, lead: np.void, sought: float) -> bool:
         """Whether the count spans the end of a louder loss. The mean would pass for a quiet fault that goes on."""
         place, least = self.surest if self.surest[0] == lead["place"] else (int(lead["place"]), 0.0)
-        if lead["pattern"] == RANDOM and lead["rate"] < min(least / 2, SOUGHT[0]):
+        if lead["pattern"] == RANDOM and lead["rate"] < min(least / 2, sought):
             self.surest = NONE, 0.0
             return True
         if lead["pattern"] == RANDOM and lead["events"] > 2 * LEAST_EVENTS:

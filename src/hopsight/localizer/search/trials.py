@@ -90,6 +90,7 @@ def _areas(evidence: Evidence) -> list[int]:
 class Trials(dict[int, Trial]):
     def __init__(self, evidence: Evidence, screen: Screen, bounds: LossBounds) -> None:
         self._evidence, self._screen, self._bounds, self._site = evidence, screen, bounds, evidence.site
+        self._sought = evidence.sought
         self._cleared_at = np.full((self._site.nodes, len(SOUGHT)), -np.inf)
         self.doubted_at = np.full(self._site.nodes, -np.inf)  # when it last had losses that may be its own
         self.quietly_lost_at = self.doubted_at.copy()  # the same for so few that they can be due only a warning
@@ -138,6 +139,7 @@ class Trials(dict[int, Trial]):
             news, is_due = self._evidence.news[trial.node], is_review or trial.stage.is_urgent
             is_rested = (since_s := now - trial.weighed_at) >= self.least_rest_s * (news < ENOUGH)
             if news > trial.weighed and not (is_rested and since_s >= crowding * rest_s(trial, news, is_short_of_cpu)):
+                self.following.count_while_resting(trial, now)
                 continue  # nor is it cleared, by probes whose losses have not been weighed
             if is_due and is_rested and is_due_weighing(trial, news, crowding, now):
                 if self._work_left <= 0:
@@ -216,7 +218,7 @@ class Trials(dict[int, Trial]):
     def note_foreign(self, node: int, fault: np.void | None, now: float) -> None:
         """Takes in a fault that another cell has proved in one of its switches, or no longer sees."""
         before = self._evidence.known.faults["rate"][node]
-        if fault is not None and fault["rate"] > WIDE_MARGIN * (SOUGHT[LOUDER] + before):
+        if fault is not None and fault["rate"] > WIDE_MARGIN * (self._sought[LOUDER] + before):
             self.drop_bystanders(node)
         self._evidence.known.set(node, fault)
         if fault is not None and not before:
@@ -310,7 +312,7 @@ class Trials(dict[int, Trial]):
             trial.promising_since = math.inf
             self.count_afresh(trial, now)
         trial.is_strong = aim.port != NONE or self._screen.is_strong(node)
-        self._note_suspected(trial, 2 * SOUGHT[LOUDER])
+        self._note_suspected(trial, 2 * self._sought[LOUDER])
         return True
 
     def _note_suspected(self, trial: Trial, rate: float) -> None:
@@ -340,7 +342,11 @@ class Trials(dict[int, Trial]):
             weighing = weigh_as_sighted(evidence, node, self.sighted[node], weighing, rows, work) or weighing
         if weighing and self._shows_policer(weighing):
             evidence.policers.note_policing(weighing.rival)
-        if weighing and trial.fault is None and (is_past_burst(weighing, now) or trial.has_fallen(weighing.fault)):
+        if (
+            weighing
+            and trial.fault is None
+            and (is_past_burst(weighing, now) or trial.has_fallen(weighing.fault, self._sought[LOUDER]))
+        ):
             self._aim_afresh(trial, now)
             return
         is_loud = weighing and weighing.supposed_rate > LOUD and weighing.fault["events"] > ENOUGH / 2
@@ -367,7 +373,7 @@ class Trials(dict[int, Trial]):
         trial.promising_since, trial.rival = min(trial.promising_since, now), weighing.rival
         lead, harmless = weighing.fault, QUIET_SHARE * self._site.promise.loss
         trial.outage_at = (
-            trial.lost_at if lead["pattern"] == OUTAGE and lead["rate"] > SOUGHT[LOUDER] / 2 else -math.inf
+            trial.lost_at if lead["pattern"] == OUTAGE and lead["rate"] > self._sought[LOUDER] / 2 else -math.inf
         )
         is_harmless = lead["pattern"] == RANDOM and odds_against(lead["rate"], harmless, lead["events"]) < CLEAR_ODDS
         trial.is_explained = trial.is_doubted and is_explained(evidence.known, weighing)
@@ -377,7 +383,9 @@ class Trials(dict[int, Trial]):
             self.quietly_lost_at[node] = trial.lost_at
         if trial.stage is not Stage.followed:
             trial.aim = self.aim_for(weighing)
-        if trial.stage is Stage.lingering or (trial.stage is Stage.quiet and weighing.fault["rate"] > SOUGHT[LOUDER]):
+        if trial.stage is Stage.lingering or (
+            trial.stage is Stage.quiet and weighing.fault["rate"] > self._sought[LOUDER]
+        ):
             trial.move(Stage.suspect, now)
         self._note_suspected(trial, weighing.fault["rate"] * (trial.fault is None and trial.stage is not Stage.quiet))
         if isinstance(verdict := check(evidence, weighing, now), Proof):
@@ -403,7 +411,7 @@ class Trials(dict[int, Trial]):
         of_large = weighing.shares * (hops["cell"] & LARGE)
         lost_large, lost_small = of_large.sum(), (weighing.shares - of_large).sum()
         is_mostly_looped = of_large @ (hops["cell"] & PINNED > 0) > weighing.shares.sum() / 2
-        may_be_thinned = is_mostly_looped and weighing.fault["rate"] < SOUGHT[LOUDER]  # by small probes so far
+        may_be_thinned = is_mostly_looped and weighing.fault["rate"] < self._sought[LOUDER]  # by small probes so far
         if lost_large > 0.5 and (may_be_thinned or lost_large * small > WORSE_FOR_LARGE * lost_small * large):
             weighing = weighing._replace(shares=of_large)
         return aim_at(weighing)
@@ -488,7 +496,7 @@ class Trials(dict[int, Trial]):
         by_runs = trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] != RANDOM
         bar = CLEAR_ODDS * (1 + (trial.is_strong and tier == LOUDER))  # once cleared, its loss is taken for noise
         events = 0 if trial.lead is None else trial.lead["events"]
-        odds = odds_of_loss(events, cells[:, (unit := RUNS if by_runs else PROBES)].sum(), SOUGHT[tier])
+        odds = odds_of_loss(events, cells[:, (unit := RUNS if by_runs else PROBES)].sum(), self._sought[tier])
         if tier == LOUDER and not (trial.is_doubted or node in self.sighted.likely):
             odds += self.sighted.window.odds_of_loss(node, trial.aim.way, trial.aim.cell, unit, trial.began_at)
         is_clear = odds < -bar and not trial.is_sighted

@@ -8,13 +8,14 @@ from hopsight.localizer.evidence.known import ANY
 from hopsight.localizer.evidence.places import PROBES, WAY, Places
 from hopsight.localizer.evidence.shadows import SPANS, VISIT, Span
 from hopsight.localizer.inference.shadows.causes import FLOOR
-from hopsight.localizer.tuning import RECENT_S, SOUGHT
+from hopsight.localizer.tuning import RECENT_S
 from hopsight.plan.rounds import join
 from hopsight.topology.graph import WAYS
 
 
 class Window:
-    def __init__(self, by_number: dict[int, Span], places: Places) -> None:
+    def __init__(self, by_number: dict[int, Span], places: Places, sought: float) -> None:
+        self._sought = sought
         self.places, self._numbers = places, sorted(by_number)
         spans, classes = [by_number[number] for number in self._numbers], places.total.shape[1] // SORTS
         self.losses = join([np.zeros(0, SHADOW), *(losses for span in spans for losses in span.losses)])
@@ -46,21 +47,21 @@ class Window:
         if (first := self._first_span(since)) == len(self.crossed):
             return 0.0
         place, traffic, large = self.places.first[node] + WAY + way, cell // SORTS, cell & LARGE
-        gains = np.log1p(SOUGHT[0] * self.weights_at(place, traffic, large, first) / self.others)
+        gains = np.log1p(self._sought * self.weights_at(place, traffic, large, first) / self.others)
         probed = self.crossed[first:, self.column[place], traffic, large:, unit].sum()
-        return float(gains @ (self.losses["fate"] <= WHOLE) - SOUGHT[0] * probed)
+        return float(gains @ (self.losses["fate"] <= WHOLE) - self._sought * probed)
 
     def odds_by_way(self, since: float) -> np.ndarray:
         """A quick estimate of `odds_of_loss` for every node, way and class."""
         ways, first = self.column[self._ways], self._first_span(since)
         visits, losses, (_, places, classes, *_) = self.visits, self.visits["loss"], self.crossed.shape
-        gains = np.log1p(SOUGHT[0] * visits["weight"] / self.others[losses])
+        gains = np.log1p(self._sought * visits["weight"] / self.others[losses])
         gains *= ((self.losses["fate"] <= WHOLE) & (self.span_of >= first))[losses]
         gains = np.bincount(
             self.column[visits["place"]] * classes + self.losses["traffic"][losses], gains, places * classes
         )
         probed = self.crossed[first:, ways][..., PROBES].sum(axis=(0, -1))
-        return np.asarray(gains.reshape(places, classes)[ways] - SOUGHT[0] * probed)
+        return np.asarray(gains.reshape(places, classes)[ways] - self._sought * probed)
 
     def _first_span(self, since: float) -> int:
         """The number of the first span that lies mostly after that time."""
