@@ -200,7 +200,7 @@ class Archiver:
             ):
                 break
             if number == 0:
-                if self._may_have_twin():
+                if self._may_have_twin(now):
                     return
                 self._index.archive.note_clock(self._index.prove().value.decode(), now)
             self._index.archive.remove(segment)
@@ -211,12 +211,12 @@ class Archiver:
             if now - self._unlisted_since() >= self._settings.retention_days * SECONDS_PER_DAY:
                 self._drop_unlisted(now)
 
-    def _may_have_twin(self) -> bool:
+    def _may_have_twin(self, now: float) -> bool:
         """Whether the cluster from whose backup this one was restored may still run on the same archive. The files that
-        both list are then that one's to drop."""
+        both list are then that one's to drop. Just after the restore, it may not have written another yet."""
         twins, loss = self._index.twins_files(), self._rollbacks.loss
         self._has_twin = any(loss and file.archived_at > loss.at for file in twins)
-        return bool(twins)
+        return self._has_twin or (bool(twins) and now - self._unlisted_since() < self._index.quiet_s)
 
     def _drop_unlisted(self, now: float) -> None:
         """Deletes the files that the ledger does not list, once they have expired. A ledger that was restored from a

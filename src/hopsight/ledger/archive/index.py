@@ -42,7 +42,7 @@ class ArchiveIndex:
         self.archive = Archive(config.archive)
         self._etcd, self._retention_days = etcd, config.archive.retention_days
         self._config = config
-        self._quiet_s = QUIET_FILES * config.archive.file_seconds
+        self.quiet_s = QUIET_FILES * config.archive.file_seconds
         is_folder = (config.archive.url or "file:").startswith("file:")
         self._needs_two = is_folder and len(config.apis) > 1  # a path can mean another disk on each machine
 
@@ -77,9 +77,9 @@ class ArchiveIndex:
         of the folder itself would count both."""
         if any(self._etcd.read(get(keys.LAST_SEGMENT, keys_only=True), get(keys.LOST, keys_only=True))):
             return  # the files may be its own
-        if any(abs(time.time() - file.archived_at) < self._quiet_s for file in self.archive.segments()):
+        if any(abs(time.time() - file.archived_at) < self.quiet_s for file in self.archive.segments()):
             raise ArchiveUnavailable(
-                f"another ledger has written to {self.archive.location} in the last {self._quiet_s:g} s. "
+                f"another ledger has written to {self.archive.location} in the last {self.quiet_s:g} s. "
                 "If its cluster still runs, give this one an archive of its own"
             )
 
@@ -88,10 +88,10 @@ class ArchiveIndex:
         Those that are named after it went back are of a cluster which still runs on the ledger of the backup."""
         own, loss = self._etcd.read(get(keys.LEDGER_ID), get(keys.LOST, keys_only=True))
         now, twins = time.time(), list[Segment]()
-        for file in self.archive.segments(now - self._quiet_s, now) if own and loss else ():
+        for file in self.archive.segments(now - self.quiet_s, now) if own and loss else ():
             if (
                 file.owner.encode() == keys.without_checksum(own[0].value)
-                and abs(now - file.archived_at) < self._quiet_s
+                and abs(now - file.archived_at) < self.quiet_s
             ):
                 (listed,) = self._etcd.read(get_under(keys.SEGMENT, keys.numbered(keys.SEGMENT, file.first), limit=1))
                 twins += [file] * all(Segment.decode(entry.value).file != file.file for entry in listed)
