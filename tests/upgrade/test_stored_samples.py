@@ -142,7 +142,7 @@ def totals_as_said(pages: list[dict]) -> Counter:
     return Counter({key: total % 2**64 for key, total in found.items()})
 
 
-@pytest.fixture(scope="module", params=["89bdff4", "5743450", "37749f4b", "ebbdb235"])
+@pytest.fixture(scope="module", params=["89bdff4", "5743450", "37749f4b", "ebbdb235", "ce5227de"])
 def site(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Upgraded]:
     with ExitStack() as stack:
         yield Upgraded(request.param, tmp_path_factory.mktemp(request.param), stack)
@@ -172,7 +172,7 @@ def test_maintenance_is_still_in_force(site: Upgraded) -> None:
     assert [as_far_as(link, each) for each in links] == [link] * (site.release not in ("89bdff4", "5743450"))
 
 
-@pytest.mark.parametrize("release", ["37749f4b", "ebbdb235"])
+@pytest.mark.parametrize("release", ["37749f4b", "ebbdb235", "ce5227de"])
 def test_what_operators_set_and_verified_reads_as_it_did(release: str, tmp_path: Path) -> None:
     with ExitStack() as stack:
         site = Upgraded(release, tmp_path, stack)
