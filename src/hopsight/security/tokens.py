@@ -73,7 +73,9 @@ def revoke(path: Path, name: str) -> None:
 
 def _write(path: Path, grants: dict[str, Grant]) -> None:
     checked = validate({"tokens": grants}, TokensFile, str(path))
-    write_whole(path, yaml.safe_dump(checked.model_dump(mode="json")).encode(), PUBLIC)
+    is_json = path.suffix.lower() == ".json"
+    text = checked.model_dump_json(indent=2) if is_json else yaml.safe_dump(checked.model_dump(mode="json"))
+    write_whole(path, text.encode(), PUBLIC)
 
 
 class Roster:

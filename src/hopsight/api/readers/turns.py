@@ -62,6 +62,7 @@ FROM_LEDGER = Queue(4)  # the metrics and old alerts, which must not wait behind
 PICTURES = Queue(2)  # of coverage, which is first held against the ledger
 PAST_ALERTS = Queue(2)  # of one switch, which are read from the ledger once
 LOOKUPS = Queue(4)
+WORKS = Queue(4)  # the maintenance that a drain check reads, which may wait long for a ledger that is away
 # These compute, and meanwhile every step of a page waits for the interpreter.
 QUESTIONS = Queue(1, gives_way=True, share=0.35)  # about a drain, an alert's servers, a map or delay
 OUTSIDE = Queue(2)  # which wait for the operator's Prometheus

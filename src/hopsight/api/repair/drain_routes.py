@@ -13,7 +13,7 @@ from anyio.to_thread import run_sync
 from fastapi import APIRouter, HTTPException, Query, Request, Response
 
 from hopsight.api.auth import Caller
-from hopsight.api.readers.turns import CLIENT_GONE, LISTS, OUTSIDE, QUESTIONS
+from hopsight.api.readers.turns import CLIENT_GONE, LISTS, OUTSIDE, QUESTIONS, WORKS
 from hopsight.api.routes import ApiNode, AsOf, Node, number_of, problems
 from hopsight.base.records import Maintenance
 from hopsight.base.repairs import Work
@@ -59,9 +59,8 @@ async def _await_evidence(
         async with QUESTIONS.turn(request):
             near = node.repairs.wiring(node.fabric), await run_sync(_named, node, parts)
 
-    def look() -> DrainReport | None:
-        places, works = _named(node, parts), read_works(node.ledger.etcd, time.time()).in_force.values()
-        return settled(partial(_check, node, places, works, members=members), asked_at, time.monotonic())
+    def look(works: Collection[Work]) -> DrainReport | None:
+        return settled(partial(_check, node, _named(node, parts), works, members=members), asked_at, time.monotonic())
 
     while True:
         if members_near:  # each time, since only a scrape after the question counts
@@ -69,8 +68,10 @@ async def _await_evidence(
                 async with OUTSIDE.turn(request):
                     members = await run_sync(members_near, *near, abandon_on_cancel=True)
         viewed_at = max(node.tracker.picture().made_after, asked_at)
+        async with WORKS.turn(request):
+            works = await run_sync(read_works, node.ledger.etcd, time.time())
         async with QUESTIONS.turn(request):
-            if report := await run_sync(look):
+            if report := await run_sync(look, works.in_force.values()):
                 return report, members
         while node.tracker.picture().made_after <= viewed_at and time.monotonic() <= asked_at + EVIDENCE_S:
             await asyncio.sleep(LOOK_S)

@@ -30,7 +30,8 @@ def notices_about(picture: Picture, host: str, nics: list[Nic]) -> list[Notice]:
 def measured(picture: Picture, tor: int, nic: Nic, notices: list[Notice], is_alerted: bool) -> Nic:
     """The NIC with its notice, or else with the bound on its loss."""
     notice = next((notice.kind for notice in notices if nic.address in notice.ports), None)
-    return nic.model_copy(update={"notice": notice, "floor": 1 if notice or is_alerted else picture.port_floor(tor)})
+    floor = 1 if notice or is_alerted else picture.port_floor(tor)
+    return nic.model_copy(update={"notice": notice, "floor": floor, "is_alerted": is_alerted})
 
 
 def answer(report: BetweenReport, nics: list[Nic]) -> str:

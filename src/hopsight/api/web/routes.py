@@ -25,11 +25,12 @@ from hopsight.api.web.schema import (
     SwitchView,
 )
 from hopsight.api.web.topology_index import TopologyIndex
+from hopsight.api.web.unconfirmed import with_unconfirmed
 from hopsight.api.web.views import MEANINGS, Views
 from hopsight.base.inputs import BadInput
 from hopsight.base.lab_socket import LabError, ask_lab
 from hopsight.base.records import batch_of
-from hopsight.ledger.alerts.state import Alert
+from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.ledger.topologies import NOT_STORED
 from hopsight.repair.wiring import Place, Wiring
 from hopsight.status.coverage import WHY_LEFT_OUT
@@ -67,8 +68,13 @@ async def _views(request: Request, node: Node) -> Views:
     state, picture = request.app.state, node.tracker.picture()
     if state.topology_index.fabric is not picture.fabric:
         state.topology_index = TopologyIndex(picture.fabric)
-    alerts = node.tracker.alerts
-    return Views(state.topology_index, picture, alerts, time.time(), node.repairs.mitigated(picture, alerts))
+    alerts, unconfirmed = await run_sync(_alerts, node) if node.stand_in.events else (node.tracker.alerts, frozenset())
+    mitigated = node.repairs.mitigated(picture, node.tracker.alerts)
+    return Views(state.topology_index, picture, alerts, time.time(), mitigated, unconfirmed)
+
+
+def _alerts(node: Node) -> tuple[AlertState, frozenset[str]]:
+    return with_unconfirmed(node.tracker.alerts, node.stand_in.alerts())
 
 
 Moment = Annotated[Views, Depends(_views)]
@@ -77,7 +83,8 @@ Moment = Annotated[Views, Depends(_views)]
 async def _views_of_switch(request: Request, node: Node, switch: str) -> Views:
     async with PAST_ALERTS.turn(request):
         alerts = await run_sync(node.tracker.with_past, node.tracker.alerts, switch)
-    return replace(await _views(request, node), alerts=alerts)
+    views = await _views(request, node)
+    return views if views.unconfirmed else replace(views, alerts=alerts)
 
 
 WithPast = Annotated[Views, Depends(_views_of_switch)]
@@ -148,7 +155,7 @@ def _links(node: Node) -> tuple[Wiring, dict[Place, str]]:
     picture, repairs = node.tracker.picture(), node.repairs
     wiring, now = repairs.wiring(picture.fabric), time.monotonic()
     queues = repairs.delays.queues(picture, now) + repairs.delays.pauses(picture, now)
-    return wiring, maps.link_states(wiring, picture, node.tracker.alerts, repairs.works, queues)
+    return wiring, maps.link_states(wiring, picture, _alerts(node)[0], repairs.works, queues)
 
 
 @router.get("/host", responses=problems(404), dependencies=QUESTIONS.for_route)

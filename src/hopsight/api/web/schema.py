@@ -55,6 +55,7 @@ class AlertLine(BaseModel):
     grew: str | None = Field(description="why it last paged again, while nobody has acknowledged that")
     worst: str | None = Field(description="what it said at its worst, if that is not `fault`")
     mitigated: Mitigated = None
+    unconfirmed: bool = Field(False, description="it was raised or changed while the ledger was away")
     pod: str = ""
     tier: str = ""
     scope: str = ""
@@ -168,6 +169,7 @@ class Nic(BaseModel):
     interface: str = Field("", description="the switch's port that it is plugged into")
     floor: float = Field(1, description="the most that its link can lately have lost; 1 if that was not measured")
     notice: str | None = Field(None, description="the kind of the notice that names it")
+    is_alerted: bool = Field(False, description="its switch has an open alert that concerns this host")
 
 
 class HostView(BaseModel):

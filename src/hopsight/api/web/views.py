@@ -55,15 +55,18 @@ class Views:
     alerts: AlertState
     now: float  # the wall clock, only to say how long an alert has been open
     mitigated: Mapping[str, str] = field(default_factory=dict)  # by switch
+    unconfirmed: frozenset[str] = frozenset()  # the switches whose last alert says more than the ledger has
 
     def overview(self, troubles: list[str]) -> Overview:
+        letters, number = self.picture.reasons + FIRST_LETTER, self.topology_index.fabric.number
+        letters[[number[name] for name in self.unconfirmed if name in number]] = FIRST_LETTER + Reason.alert_open
         return Overview(
             layout=self.topology_index.version,
             stale=self.picture.stale,
             blind=self.picture.blind,
             paused=self.picture.pause,
             troubles=troubles,
-            reasons=(self.picture.reasons + FIRST_LETTER).tobytes().decode(),
+            reasons=letters.tobytes().decode(),
             alerts=[self._line(alert) for alert in self.alerts.worst_first()],
             alert_events=self.alerts.cursor,
             notices=self.picture.first_notices,
@@ -170,6 +173,7 @@ class Views:
         fabric = self.topology_index.fabric
         number, ends = fabric.number.get(fired.switch), _ends(claim)
         switches = [fabric.number[end] for end in ends if end in fabric.number]
+        is_unconfirmed = fired.switch in self.unconfirmed and alert is self.alerts.last[fired.switch]
         return AlertLine(
             switch=fired.switch,
             seq=fired.seq,
@@ -183,7 +187,8 @@ class Views:
             affected=self._affected(claim),
             grew=describe_growth(alert.raised) if alert.state == "firing" else None,
             worst=None if (worst := alert.worst) is claim else describe_harm(worst),
-            mitigated=None if alert.state == "resolved" else self.mitigated.get(fired.switch),
+            unconfirmed=is_unconfirmed,
+            mitigated=None if alert.state == "resolved" or is_unconfirmed else self.mitigated.get(fired.switch),
             pod="" if number is None else fabric.pods[number],
             tier="" if number is None else fabric.tiers[number],
             scope=scope_of(claim, fabric),

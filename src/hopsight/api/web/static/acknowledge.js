@@ -2,6 +2,7 @@
 
 import { explain, read } from "./api.js";
 import { fill, h } from "./dom.js";
+import { HELD_MS } from "./steady.js";
 
 export function nameField() {
   const input = h("input", {
@@ -15,6 +16,7 @@ export function nameField() {
 export function acknowledger(name) {
   let isUnconfirmed = false;
   let seq, at; // of the last event drawn, so that nobody takes a newer or graver alert unseen
+  let raised, grewAt = -Infinity, isNoteOlder = false; // the event that last paged, and what was under way as it came
   const note = h("input", { placeholder: "Note (optional)", "aria-label": `Note on ${name}`, maxlength: 2000 });
   const [button, problem, taken] = [h("button", "Acknowledge"), h("span.problem", { role: "status" }), h("p.taken")];
   const form = h("form.acknowledge", { onsubmit: send }, note, button);
@@ -23,6 +25,10 @@ export function acknowledger(name) {
     event.preventDefault();
     const by = document.querySelector("#by");
     if (!by.reportValidity()) return;
+    if (isNoteOlder || performance.now() < grewAt + HELD_MS) {
+      isNoteOlder = false;
+      return fill(problem, "Not acknowledged: the alert has just grown. Read it, and then acknowledge it.");
+    }
     button.disabled = true;
     fill(problem);
     isUnconfirmed = false;
@@ -39,7 +45,8 @@ export function acknowledger(name) {
   }
 
   function draw(line) {
-    [seq, at] = [line.last_seq, line.last_at];
+    if (raised !== undefined && raised !== line.raised_seq && !form.hidden) [grewAt, isNoteOlder] = [performance.now(), Boolean(note.value)];
+    [seq, at, raised] = [line.last_seq, line.last_at, line.raised_seq];
     form.hidden = line.state !== "firing";
     if (isUnconfirmed && form.hidden) {
       fill(problem, note.value && line.note !== note.value && `Your note was not saved: ${note.value}`);

@@ -15,7 +15,7 @@ export function chosenAlerts(lines) {
   const rank = (line) => Object.keys(STATES).indexOf(stateOf(line));
   const valuesOf = (line) => ({ state: [stateOf(line)], severity: [line.severity], pod: line.pods, tier: line.tiers, scope: [line.scope] });
   const fits = (line) => Object.entries(valuesOf(line)).every(([name, values]) => !wanted[name] || values.includes(wanted[name]));
-  const hasWords = (line) => [line.fault, line.by, line.note].join(" ").toLowerCase().includes(words.toLowerCase());
+  const hasWords = (line) => [line.fault, line.by, line.note].join(" ").toLowerCase().includes(words.trim().toLowerCase());
   return lines.filter((line) => fits(line) && hasWords(line)).sort((a, b) => rank(a) - rank(b));
 }
 

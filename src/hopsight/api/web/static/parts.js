@@ -31,7 +31,8 @@ export const severityTag = ({ severity }) => h(`span.tag.${severity}`, capital(s
 export const alertLink = (line) => h("a.sentence", { href: href("alert", line.switch, line.seq) }, sentence(line));
 
 /** Why an alert needs acknowledging again, and what it said at its worst. */
-export const alertNotes = ({ mitigated, grew, worst }) => [
+export const alertNotes = ({ unconfirmed, mitigated, grew, worst }) => [
+  unconfirmed && h("p", h("strong", "Unconfirmed: "), "the ledger does not have this yet, so it cannot be acknowledged until that is back."),
   mitigated && h("p", h("strong", "Mitigated: "), `${mitigated}.`),
   grew && h("p", h("strong", "Paged again: "), `${grew}.`),
   worst && h("p", h("strong", "At its worst: "), worst)];

@@ -22,9 +22,9 @@ const legTable = ({ legs }) => legs.length > 1 && table(["The worst links", "Cla
   [h("span.name", leg.name), leg.traffic_class, loss ? `${loss.lost} of ${loss.of.toLocaleString("en")}` : "No probe", loss && percent(loss.high)]));
 
 /** The page must also hold a `nameField`. `details` gives more on a drain's report; without it there is a link.
- * A verification is shown again only on a page of the same `occasion`. */
-export function repairSteps(parts, details, occasion = "") {
-  const [check, works] = [follow(ofParts("drain-check", parts), 5000), followWorks()];
+ * A verification is shown again only on a page of the same `occasion`. A server can only be verified. */
+export function repairSteps(parts, details, occasion = "", isServer = false) {
+  const [check, works] = [isServer ? () => ({}) : follow(ofParts("drain-check", parts), 5000), followWorks()];
   const [drain, result, problem] = [h("div.stack"), h("div.stack"), h("p.problem", { role: "status" })];
   const hours = h("input", { type: "number", required: true, min: 0.1, max: 168, step: "any", value: 4 });
   const remembered = `verification ${occasion} ${parts}`; // so that it outlasts a look at another page
@@ -56,13 +56,15 @@ export function repairSteps(parts, details, occasion = "") {
   function draw(world) {
     const [checked, verified] = [check(world.doubtedAt), verification?.() ?? {}];
     const [{ data: found, problem: why }, { data: tested }] = [checked, verified];
-    const isNamed = (end) => parts.some((part) => part === end || part.startsWith(`${end}:`));
+    const names = [...parts, ...(found?.parts ?? [])]; // the answer's have the far end in place of an interface
+    const isNamed = (end) => names.some((part) => part === end || part.startsWith(`${end}:`) || part.endsWith(`:${end}`));
     pages = [...world.pages].filter(([, ends]) => ends.some(isNamed)).map(([page]) => page);
     const isOutdated = tested?.verdict === "passed" && pages.some((page) => !begun.pages.includes(page));
     const own = (works().data ?? []).filter((work) => found?.parts.includes(partOf(work)));
     const onLinks = (works().data ?? []).filter((work) => work.peer && [work.switch, work.peer].some((end) => found?.parts.includes(end)));
     const isWorkedOn = own.length === found?.parts.length;
-    const [verdict, words] = found ? unlessDoubted(world.doubtAbout(checked), found.verdict, found.answer) : ["unknown", why ? `${capital(why)}.` : "Asking…"];
+    const [verdict, words] = found ? unlessDoubted(world.doubtAbout(checked), found.verdict, found.answer)
+      : ["unknown", why ? `${capital(why)}.` : "Asking…"];
     const [testVerdict, testWords] = unlessDoubted(world.doubtAbout(verified), tested?.verdict, tested?.answer);
     fill(drain,
       verdictLine(verdict, words,
@@ -79,7 +81,7 @@ export function repairSteps(parts, details, occasion = "") {
       : quiet("Once it is up again, probe it hard before it takes traffic."));
   }
   const element = h("section.card.steps", h("h2", "Repair ", h("span.name", parts.join(" "))),
-    h("h3", "May I drain it?"), drain, h("div.capture", reserve, force, lasting, end),
+    !isServer && [h("h3", "May I drain it?"), drain, h("div.capture", reserve, force, lasting, end)],
     parts.length === 1 && [h("h3", "Is it mended?"), result, h("div.capture", verify)], problem);
   return { element, draw };
 }

@@ -1,6 +1,6 @@
 // Keeps a click from landing on a button that has only just taken another's place, as when rows move up.
 
-const HELD_MS = 1200; // longer than it takes to see a change and hold back a click
+export const HELD_MS = 1200; // longer than it takes to see a change and hold back a click
 let places = new Map(); // where each button was at the last draw, in the page's coordinates
 
 function placeOf(button) {

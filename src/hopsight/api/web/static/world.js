@@ -54,7 +54,8 @@ export class World {
   }
 
   #withKnownAlerts(overview, { names, meanings }) {
-    const { alerts, alert_events } = this.overview;
+    const [{ alert_events }, news] = [this.overview, overview.alerts.filter((line) => line.unconfirmed)];
+    const alerts = [...news, ...this.overview.alerts.filter((line) => !news.some((newer) => newer.switch === line.switch))];
     const faulty = Object.keys(meanings).find((letter) => meanings[letter].coverage === "faulty");
     const reasons = names.map((name, at) => (this.meaningOf(name).coverage === "faulty" ? faulty : overview.reasons[at]));
     return { ...overview, alerts, alert_events, reasons: reasons.join("") };

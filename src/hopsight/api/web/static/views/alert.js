@@ -110,7 +110,7 @@ export function alertView(name, seq) {
     fill(about, alert.parts.length ? partRows(alert) : summary(alert));
     hand.draw(alert.line);
     by.hidden = Boolean(later);
-    around.draw(world, !by.hidden);
+    around.draw(world, !later && !alert.line.unconfirmed); // the API answers those for its last confirmed alert
     fill(left, causesCard(alert), !alert.either?.seen && lossCard(alert), measuredCard(alert), laddersCard(alert));
     fill(ruledOut, alert.ruled_out.length > 0 && card("Ruled out", h("ul.rows", alert.ruled_out.map((text) => {
       const [what, ...why] = text.split(": ");

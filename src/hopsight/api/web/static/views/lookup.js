@@ -49,9 +49,11 @@ const portRow = (world, { interface: name, peer, peer_kind: kind, peer_interface
   state && h(`span.tag.${state}`, LINK_STATES[state]), kind !== "prober" && h("a", { href: hrefWith("repair", { parts: part }) }, "Drain or verify"),
 ];
 
-/** The answer's alerts; or, if its node has forgotten them, those open ones that the page knows on these switches. */
-const alertsOf = (world, found, switches) => world.knowsMoreThan(found)
-  ? world.overview.alerts.filter((line) => line.ends.some((end) => switches.includes(end))) : found.alerts;
+const openOn = (world, switches) => world.overview.alerts.filter((line) => line.ends.some((end) => switches.includes(end)));
+
+/** The answer's alerts; or, if its node has forgotten them or the page has read on since, the open ones on these switches. */
+const alertsOf = (world, found, switches) =>
+  world.knowsMoreThan(found) || (world.stale && found.alert_events < world.overview.alert_events) ? openOn(world, switches) : found.alerts;
 
 function switchContent(name, world, found, doubt, ports) {
   const [{ coverage, why }, alerts] = [world.meaningOf(name), alertsOf(world, found, [name])];
@@ -73,10 +75,12 @@ function switchContent(name, world, found, doubt, ports) {
 
 export function switchView(name) {
   const ports = follow(withQuery("console/ports", { name }), 2000);
-  return plainView(name, withQuery("console/switch", { name }), (world, found, asking) => switchContent(name, world, found, world.doubtAbout(asking), ports()));
+  const view = plainView(name, withQuery("console/switch", { name }), (world, found, asking) => switchContent(name, world, found, world.doubtAbout(asking), ports()));
+  return { ...view, meanwhile: (world) => alertRows(openOn(world, [name])) };
 }
 
-function portState({ notice, floor }, doubt) {
+function portState({ notice, floor, is_alerted: isAlerted }, doubt) {
+  if (isAlerted && !notice) return h("strong", "See its switch's alert");
   if (notice) return h("strong", PORT_NOTICES[notice]);
   return h("span.quiet", floor < 1 && !doubt ? `Lost under ${percent(floor)}` : "Not measured, at present");
 }
@@ -88,7 +92,7 @@ export const hostView = (name) => plainView(name, withQuery("console/host", { na
     heading("Server", name),
     card("Is it the network?", answer(verdict, words), alertRows(alertsOf(world, host, host.nics.map((nic) => nic.switch))), noticeRows(host.notices),
       host.events.length > 0 && eventRows(host.events),
-      h("p.links", h("a", { href: hrefWith("between", { hosts: name, since: "1h" }) }, "Its past, or more servers"), h("a", { href: hrefWith("repair", { parts: name }) }, "Verify it"))),
+      h("p.links", h("a", { href: hrefWith("between", { hosts: name, since: "1h" }) }, "Its past, or more servers"), h("a", { href: hrefWith("repair", { server: name }) }, "Verify it"))),
     host.gaps.length > 0 && card("Not fully seen on its paths",
       h("ul.rows", host.gaps.map((gap) => h("li", markedSwitch(world)(gap.switch), capital(gap.why))))),
     card("Its ports", table(["Address", "Switch", "Port", "State"], host.nics.map((nic) =>

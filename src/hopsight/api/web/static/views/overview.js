@@ -34,8 +34,10 @@ function fabricCard() {
   const [legend, grid] = [h("p.legend"), fabricGrid()];
 
   function draw(world, groups) {
-    fill(legend, STATES.map((state) => h("span", mark(state), `${tally(groups, state).toLocaleString("en")} ${state}`)),
-      world.warned.size > 0 && h("span", mark("warned"), "only a warning"));
+    const warned = [...world.warned].filter((name) => world.meaningOf(name).coverage === "faulty").length;
+    const counted = (state) => tally(groups, state) - (state === "faulty" ? warned : 0);
+    fill(legend, STATES.map((state) => h("span", mark(state), `${counted(state).toLocaleString("en")} ${state}`)),
+      warned > 0 && h("span", mark("warned"), `${warned.toLocaleString("en")} with only a warning`));
     grid.draw(world);
   }
   return { element: h("section.card", h("div.heading", h("h2", "Fabric"), legend), grid.element), draw };
@@ -59,11 +61,15 @@ const suspectsCard = ({ overview: { suspects } }) => suspects.length > 0 && card
 function hostTrouble(world) {
   const notices = world.overview.notices.filter(isAboutHosts);
   const alerts = world.overview.alerts.filter((line) => line.names_a_host);
+  const isAlerted = world.overview.alerts.length > 0;
+  const whenQuiet = !world.sighted ? "Unknown."
+    : isAlerted ? "There is no notice about a server. Those behind a part that has an alert may be losing packets there."
+    : "No server is silent, no rack is overloaded, and no server's link is seen to lose probes.";
   return h("section.card.hosts",
-    h("div.heading", h("h2", "Servers and their links"), !alerts.length && quiet("No switch is shown to be at fault")),
+    h("div.heading", h("h2", "Servers and their links"), !isAlerted && quiet("No switch is shown to be at fault")),
     alertRows(alerts),
     noticeRows(notices),
-    !notices.length && !alerts.length && quiet(world.sighted ? "No server is silent, no rack is overloaded, and no server's link is seen to lose probes." : "Unknown."));
+    !notices.length && !alerts.length && quiet(whenQuiet));
 }
 
 export function overviewView() {

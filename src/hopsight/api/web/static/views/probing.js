@@ -66,7 +66,11 @@ export function probingView() {
   const ruleRow = (rule) => h("li", h("span.name", rule.name), h("div", h("p", `This ${rule.scope} ${effect(rule)}`), signature(rule)),
     h("button", { "data-scope": rule.scope, "data-name": rule.name, onclick: lift }, "Lift"));
 
-  function draw(world, report) {
+  function draw(world, report, { problem }) {
+    if (!report) { // without the ledger a pause is refused, and still stops the probes
+      [pause.hidden, resume.hidden] = [!problem, true];
+      return fill(state, quiet(problem ? `The rules are not known: ${problem}.` : "Loading…"));
+    }
     [pause.hidden, resume.hidden] = [Boolean(report.paused), !report.paused];
     fill(state, h("p", h("strong", report.paused ? "Paused. No switch is watched." : "Probing is on.")), report.paused && signature(report.paused));
     fill(rules, report.rules.length ? h("ul.rows", report.rules.map(ruleRow)) : quiet("None: every host is probed."));
@@ -77,5 +81,5 @@ export function probingView() {
     card("All probing", state, h("div.inject", nameField(), field("Note (optional)", note), pause, resume), status),
     card("Limits and exclusions", rules, form),
     card("The latest changes", changes));
-  return { title: "Probing", source: PATH, element, draw };
+  return { title: "Probing", source: PATH, hasForm: true, element, draw };
 }

@@ -22,8 +22,8 @@ const details = (found) => [
 ];
 
 export function repairView() {
-  const [{ parts }, works, list, problem] = [asked(), followWorks(), h("div"), h("p.problem", { role: "status" })];
-  const steps = parts?.trim() && repairSteps(parts.trim().split(/\s+(?!\d+(?:\s|$))/), details); // as in leaf-1:port 4
+  const [{ parts, server }, works, list, problem] = [asked(), followWorks(), h("div"), h("p.problem", { role: "status" })];
+  const steps = server ? repairSteps([server], details, "", true) : parts?.trim() && repairSteps(parts.trim().split(/\s+(?!\d+(?:\s|$))/), details); // as in leaf-1:port 4
 
   // A redraw may keep a button and change its row, so the button carries its own part.
   const end = ({ currentTarget: { dataset } }) =>
@@ -39,7 +39,7 @@ export function repairView() {
       why && quiet(all?.length ? `That is as last known: ${why}.` : `${capital(why)}.`));
   }
   const form = question("repair", "Check",
-    wide("Switches or links; or a server, to verify it", text("parts", { value: parts, required: true, placeholder: "leaf-3-1  spine-0-*  leaf-3-1:tor-3-7" })));
+    wide("Switches or links; or a server, to verify it", text("parts", { value: server ?? parts, required: true, placeholder: "leaf-3-1  spine-0-*  leaf-3-1:tor-3-7" })));
   const element = h("div.narrow.stack",
     h("div.title", h("h1", "Drain and repair"), quiet("hopsight changes nothing on a switch.")),
     h("section.card", form, steps && nameField()), steps?.element, card("In maintenance", list, problem));
