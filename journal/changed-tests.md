@@ -523,3 +523,20 @@ Every test and check was compared by its syntax tree, apart from docstrings and 
 | the runbook's test looks for each word in the page that now explains it | the words are the same |
 
 The three changed checks were each read by someone who did not write the change. One proposed change was refused: `no_fault_hidden` would have accepted [HID4](bugs/HID4.md)'s new, weaker statement.
+
+## Changes that were silently undone before 0.3.0
+
+A script compared the hunks of all 406 commits from `ebbdb235` to `ce5227de`, and listed each that exactly reverses one of the hour before. Of 31 such pairs outside the two indexes, the ones that touch a test or a checker, or that came within minutes, were read.
+Most belong to their commit's subject. Two do not, and both came with `4fbd989d`, which had been made from an older copy of the tree. A reversal that was reworded or reformatted would not have been found.
+
+| what came back | now |
+| --- | --- |
+| the excuse for full-size packets on the way up, in `answers/draw.py` | removed again, and the false `healthy` is [B-V2](bugs/B-V2.md)'s listed false statement |
+| `test_sound_gear` accepted no page for a spine that goes off while its twin drops 40% | it demands the page at both rates, and passes |
+
+## Since 0.3.0
+
+| what | why |
+| --- | --- |
+| the drill `two-buildings` has eight hosts in its faulty rack, and not two | no design can page 0.1% in time in every run there ([FLEET1](bugs/FLEET1.md)). Its events, seed and limits are the same |
+| a case of `test_ipv6_addresses` expected an IPv6 address to be dropped | that was the bug ([SET3](bugs/SET3.md)). `test_dropped_input` demands the refusal |

@@ -95,4 +95,7 @@ These chances are exact for Poisson losses that are looked at after every 250 pr
 | **odds of 10, or 19 losses in 30,000** | 40 | 5.7% | 1.9% | 1.3% |
 | odds of 10, or 20 losses in 34,000 | 52 | 6.7% | 3.0% | 1.4% |
 
-The chosen rule holds for every switch, and scales with `alerting.critical`. It costs 12 more false pages in a million counts at a switch that really loses 0.02%. The gain is the model's: too few simulations were run to measure it.
+The chosen rule holds for every switch, and scales with `alerting.critical`. It costs 12 more false pages in a million counts at a switch that really loses 0.02%.
+
+It was later measured on 200 unused seeds, with and without it, for 0.1% towards a rack of two NICs. Five pages came sooner, by 0.3 to 1.4 s, all of them among the slowest tenth. Six were late either way, so the model's halving did not show.
+It stays for that gain in the tail, and should go once the severity counts unmarked losses.

@@ -31,3 +31,15 @@ Those probes are now left out. So is a link to a neighbour that loses far more, 
 At full size 2% to 7% of events have so rough a rate, and about 1% of alerts never get a better one. A null there would break the readers of `ebbdb235`, and the check of rates would count each as wrong.
 
 **In the drill `underlay`,** in one of three whole test runs of 0.3.0, an alert that fired after 0.8 s gave 0.42% for 0.1%, which fails the drill. It was not traced, so it may have another cause.
+
+**One way to that result is traced and narrowed.** A first rate that is four times too high is corrected within 5 s if its arms are as high: 16 of 16 such alerts, made by hand in simulations of that drill. It is never corrected if it came from one kind of probe
+while the others lost as usual: 0 of 16. The later probes are of those other kinds, and arm by arm nothing has fallen. Odds of e^4 were enough to take one kind's rate, so 8 losses of 1,900 small loopbacks beside 12 of 18,000 large ones gave 0.42%.
+That now takes e^8 while the rest lose too (`tests/localizer/test_rate.py::test_one_kinds_bad_luck_does_not_give_the_rate_while_the_rest_lose_too`).
+
+| drawn tables of four kinds of probe, at an even 0.1%, in 10,000 | before | after |
+| --- | --- | --- |
+| 9,000 probes: over 4 times too high | 6.3 | 1.1 |
+| 18,000 probes: over 2.5 times too high | 14 | 1 |
+
+Faults that take only one size read as before. **This is not shown to be that run's cause,** since it is rare, and the run's record was not kept. It did not repeat in 14 real runs or 200 simulations at `ce5227de`.
+Left to try: have the experiment send more of the kind that gave the rate.
