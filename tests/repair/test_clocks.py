@@ -73,3 +73,12 @@ def test_a_node_does_not_go_on_from_one_whose_clock_is_ahead(scene):
     watch(ahead, scene, 41, 45)
     watch(Recorder(store), scene, 9, 20)
     assert past(store, scene, ONE_RACK, 14, 19).verdict == "network"
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_a_node_files_each_alert_that_a_switch_had_while_it_was_blind(scene, has_restarted):
+    watch(recorder := Recorder(store := Store()), scene, 0, 15)
+    for state, at in (("firing", 30), ("resolved", 70), ("firing", 90), ("resolved", 130), ("firing", 150)):
+        scene.alert("tor-0-0", state, at=ZERO + at)
+    watch(Recorder(store) if has_restarted else recorder, scene, 160, 170)
+    assert [past(store, scene, ONE_RACK, at, at + 4).verdict for at in (40, 100, 152)] == ["network"] * 3

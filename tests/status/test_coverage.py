@@ -4,8 +4,10 @@ from dataclasses import replace
 
 import numpy as np
 
-from hopsight.base.records import CUT_OFF, Coverage, Notice, Publication
+from hopsight.base.controls import Change, Controls, Place
+from hopsight.base.records import CUT_OFF, Coverage, Notice, Publication, Reason
 from hopsight.status.coverage import Picture, Reading
+from hopsight.status.restricted import Restricted
 from hopsight.topology.load import build_fabric
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.scenario.schema import Scenario, Shape
@@ -60,3 +62,23 @@ def test_status_names_a_prober_that_has_lost_its_links():
     notice = Notice(kind="prober_loss", switch="prober-0", text=CUT_OFF)
     status = Picture(FABRIC, Reading(replace(view(0), notices=[notice]), 0), [], 0).status("api-0", [], [])
     assert not status.ready and "prober-0" in status.waiting_for[0]
+
+
+def blindness_after(seconds: int, nodes: list[str], restricted=None) -> list[str]:
+    """One of two racks has not been probed for so long."""
+    reading = Reading()
+    for now in range(-1, seconds + 1):
+        seen = replace(view(10 + 2 * now), nodes={name: {} for name in nodes})
+        seen.reasons[-1] = Reason.not_probed if now >= 0 else Reason.watched
+        reading = reading.followed_by(Publication(11 + 2 * now, seen), now)
+    return Picture(FABRIC, reading, [], seconds, ["prober-0", "prober-1"], restricted=restricted).blindness
+
+
+def test_racks_that_no_prober_takes_over_are_a_blindness_that_names_their_prober():
+    assert blindness_after(8, ["prober-0"]) == ["no prober has taken over 1 of the racks of prober-1"]
+    assert blindness_after(4, ["prober-0"]) == []
+
+
+def test_an_excluded_rack_is_no_blindness_while_a_prober_is_down():
+    exclusion = Change(action="exclude", places=(Place(scope="rack", name=FABRIC.names[-1]),), by="ada", at=0)
+    assert blindness_after(8, ["prober-0"], Restricted.following(None, FABRIC, Controls().after(exclusion), 0)) == []

@@ -7,7 +7,8 @@ need only cope with messages that are lost or up to STALE_S late. And it tells h
 clock reading, against that of the quickest of its recent messages.
 
 A prober or a localizer is of no use without the ledger, so a node that can reach the ledger does not count one that
-says it cannot. Nor one that stands aside for a larger group, or because it keeps being paused.
+says it cannot. Nor one that stands aside for a larger group, or because it keeps being paused. Nor does any node count
+a prober that gets no batches while another steadily does, with or without the ledger.
 
 Heartbeats go with the square of the nodes. So among many, a pair *relaxes* if nothing urgent waits for the silence of
 either, and both say so. Their reports then do for heartbeats, and a silence must last longer.
@@ -16,6 +17,7 @@ either, and both say so. Their reports then do for heartbeats, and a silence mus
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from enum import IntEnum
 from typing import NamedTuple
 
 from hopsight.cluster.messages import ANALYZER, LOCALIZER, PROBER
@@ -30,6 +32,12 @@ HUNG_UP_S = 2 * LIVE_S  # derived: ZeroMQ itself closes a connection only after 
 DRIFT = 0.001  # derived: NTP slews each of two clocks by at most 500 ppm
 
 
+class Supply(IntEnum):
+    """Whether a prober gets its batches: see prober/supply.py."""
+
+    UNKNOWN, STALLED, STEADY = range(3)
+
+
 class Header(NamedTuple):
     """A heartbeat is a header alone."""
 
@@ -39,6 +47,7 @@ class Header(NamedTuple):
     number: int  # counts the sender's messages since it started
     stranded: bool
     relaxes: bool = False
+    supply: int = Supply.UNKNOWN.value
 
 
 @dataclass
@@ -49,6 +58,7 @@ class LedgerContact:
     failed_at: float = -math.inf
     is_outnumbered: bool = False  # the ledger shows another group at work: see cluster/split.py
     is_resting: bool = False  # see analyzer/stutter.py
+    supply: Supply = Supply.UNKNOWN
 
     def stranded(self, now: float) -> bool:
         return self.failed_at > self.answered_at and now - self.answered_at > STRANDED_S
@@ -64,6 +74,7 @@ class Peer:
     number: int = 0  # of the last message believed
     written_at: float = -math.inf
     stranded: bool = False
+    supply: int = Supply.UNKNOWN
     refusing: bool = False  # a killed process's connections close at once, long before its silence would show
     lead_s: float = math.inf  # of our clock over its own, and the shortest that a message has lately taken
     heard_at: float = -math.inf
@@ -80,6 +91,7 @@ class Liveness:
         self.label, self.ledger = label, LedgerContact()
         self._peers: dict[str, Peer] = {}
         self._live: dict[str, list[str]] = {}
+        self._is_any_supplied = False  # some prober steadily gets its batches
         self._sent, self._beat_at, self._counted_at = 0, -math.inf, -math.inf
 
     def meet(self, label: str) -> None:
@@ -107,7 +119,8 @@ class Liveness:
         peer.written_at = now
         stranded = self.ledger.stranded(now) and not self.label.startswith(ANALYZER)  # its batches have a standby
         stands_aside = self.ledger.is_outnumbered or self.ledger.is_resting
-        return Header(self.label, now, peer.stamp, self._sent, stranded or stands_aside, self._relaxes(peer))
+        said = stranded or stands_aside, self._relaxes(peer), self.ledger.supply.value
+        return Header(self.label, now, peer.stamp, self._sent, *said)
 
     def _relaxes(self, peer: Peer) -> bool:
         return peer.may_relax and len(self._peers) > MANY_PEERS
@@ -132,6 +145,7 @@ class Liveness:
         peer.stamp, peer.echo, peer.number, peer.stranded = header.stamp, header.echo, header.number, header.stranded
         peer.lead_s, peer.heard_at = min(peer.lead_s + DRIFT * (now - peer.heard_at), now - header.stamp), now
         peer.awaited_s, peer.is_relaxed = AWAITED_S, header.relaxes and self._relaxes(peer)
+        peer.supply = header.supply
         # It was not sent before the reading that it echoes. So a restarted machine's new clock is soon allowed for.
         peer.lead_s = max(peer.lead_s, header.echo - header.stamp)
         # A localizer that is passed over may still take itself to be in charge.
@@ -146,6 +160,9 @@ class Liveness:
         if now < self._beat_at:
             return False
         self._beat_at, self._live = now + HEARTBEAT_S / 4, {}
+        self._is_any_supplied = self.ledger.supply == Supply.STEADY or any(
+            peer.supply == Supply.STEADY and peer.is_answering(now) for peer in self._peers.values()
+        )
         for label in sorted([self.label, *self._peers]):
             peer = self._peers.get(label)
             is_answering = peer and peer.is_answering(now)
@@ -167,4 +184,4 @@ class Liveness:
                 peer.awaited_s = AWAITED_S if is_stranded else peer.awaited_s - ran_s
 
     def _passed_over(self, peer: Peer, now: float) -> bool:
-        return peer.stranded and self.ledger.steady(now)
+        return (peer.stranded and self.ledger.steady(now)) or (peer.supply == Supply.STALLED and self._is_any_supplied)

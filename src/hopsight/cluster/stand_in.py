@@ -25,6 +25,7 @@ from hopsight.ledger.alerts import unconfirmed
 from hopsight.ledger.alerts.state import WITHOUT_LEDGER
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.lent import MayBorrow
+from hopsight.ledger.lineage import Generation
 from hopsight.ledger.repairs.known_works import NEVER, KnownWorks, Moment, WorksReading
 from hopsight.security import tls
 from hopsight.security.tokens import cluster_token
@@ -32,7 +33,7 @@ from hopsight.security.tokens import cluster_token
 FOLDER = "/stand-in/"
 ANSWER_S = 1.0  # derived: a batch is of use for little longer
 EPOCHS_RESERVED = 4  # chosen: each lasts about four minutes
-RESERVE_EVERY_S = 15.0  # chosen: so that the probers together take epochs no faster than the calendar brings them
+RESERVE_EVERY_S = 15.0  # chosen: at the longest. The probers together must take epochs no faster than the calendar
 
 
 class Asked(BaseModel):
@@ -77,8 +78,9 @@ class LedgerOrStandIn:
 
     def __init__(self, ledger: Ledger, config: Config) -> None:
         self._ledger, self._config = ledger, config
-        self._epochs, self._reserved_at = deque[int](), -math.inf
-        self._next_batch: int | None = None  # to be borrowed, in this outage
+        self._epochs, self._reserve_at = deque[int](), -math.inf
+        self._reserved_after: Generation | None = None  # the ledger's last loss of writes
+        self._next_batch: int | None = None  # to be borrowed. An epoch lasts for as many outages as it can
         self._confirmed: dict[str, AlertEvent] | None = None  # each switch's last event, as last read from the ledger
         self._unconfirmed: dict[str, AlertEvent] | None = None  # the same at the api nodes, while they stand in
         self._unjoined: dict[str, list[AlertEvent]] = {}  # each switch's unconfirmed events, until the ledger has them
@@ -107,15 +109,20 @@ class LedgerOrStandIn:
             accepted = self._ledger.commit_intent(intent, stamp, *later)
         except LedgerUnavailable as error:
             raise MayBorrow(str(error)) from error
-        self._next_batch = None
-        if len(self._epochs) < EPOCHS_RESERVED and time.monotonic() > self._reserved_at + RESERVE_EVERY_S:
-            self._reserved_at = time.monotonic()
-            threading.Thread(target=self._reserve_epoch, name="reserving", daemon=True).start()
+        if (loss := self._ledger.rollbacks.lineage.last_loss) != self._reserved_after:  # it may have forgotten them
+            self._reserved_after, self._epochs, self._next_batch, self._reserve_at = loss, deque(), None, -math.inf
+        if len(self._epochs) < EPOCHS_RESERVED and time.monotonic() > self._reserve_at:
+            self._reserve_at = time.monotonic() + RESERVE_EVERY_S
+            threading.Thread(target=self._reserve_epoch, args=(self._epochs,), name="reserving", daemon=True).start()
         return accepted
 
-    def _reserve_epoch(self) -> None:
+    def _reserve_epoch(self, reserved: deque[int]) -> None:
+        """Reserves one, and lets the next wait until the calendar has passed it."""
+        ahead_s = 0
         with suppress(LedgerUnavailable):
-            self._epochs.append(lent.reserve_epoch(self._ledger.etcd, epochs.by_calendar()))
+            reserved.append(epoch := lent.reserve_epoch(self._ledger.etcd, today := epochs.by_calendar()))
+            ahead_s = epoch - today
+        self._reserve_at = time.monotonic() + min(ahead_s + 1, RESERVE_EVERY_S)
 
     def borrow_batches(self, plan: bytes, capacity: int, how_many: int, stamp: str) -> list[int]:
         """The IDs of empty batches that every api node has on its disk. None is offered twice, whatever the answer."""

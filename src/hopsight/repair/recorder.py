@@ -34,7 +34,7 @@ class Recorder:
     def __init__(self, store: TimelineStore) -> None:
         self._store, self._lock = store, threading.Lock()
         self._unsaved: dict[int, tuple[Stretch, Wiring]] = {}  # by its start
-        self._alerts: dict[tuple[str, int], int] = {}  # of each alert that has ended, the last `seq` that was noted
+        self._alerts: set[tuple[str, int, int]] = set()  # the ended ones that were noted: switch, first and last `seq`
         self._times, self._is_in_step = AlertTimes(), False  # the last: the alerts were noted at `noted_at`
         self._mitigated: dict[str, tuple[str, float]] = {}  # by switch: its alert's tag, and when that last was
         self.noted_at = 0.0
@@ -77,6 +77,7 @@ class Recorder:
                 unfiled = (timed(alert) for alert in alerts.worst_first() if alert.position > before.filed.cursor)
                 found[:0] = (happenings.of_alert(alert, wiring, since, with_past=True) for alert in unfiled)
             found, self._is_in_step = [*map(self._since_mitigated, found)], True
+            self._file_unseen(found, wiring, before.filed.at or since, since)
             parts = shared_parts(picture, wiring, alerts)
             for start in range(int(since // MINUTE) * MINUTE, int(now) + 1, MINUTE):
                 seen = Stretch(start, MINUTE, picture.fabric.fingerprint, np.zeros(0), untested=picture.untested)
@@ -84,16 +85,29 @@ class Recorder:
                 seen.seen = [[max(since, start), min(now, start + MINUTE)]]
                 seen.filed = Filed(now, alerts.cursor, loss.id if loss else 0)
                 seen.happenings = {happening.key: happening for happening in found}
-                if start in self._unsaved:
-                    minute, then = self._unsaved[start]
-                    if minute.topology != seen.topology:
-                        minute.renumber(then.identities, wiring.identities)
-                    minute.topology = seen.topology
-                    minute.take_in(seen)
-                    seen = minute
-                self._unsaved[start] = seen, wiring
+                self._keep(seen, wiring)
             for old in sorted(self._unsaved)[:-MOST_UNSAVED]:
                 del self._unsaved[old]
+
+    def _keep(self, seen: Stretch, wiring: Wiring) -> None:
+        if seen.start in self._unsaved:
+            minute, then = self._unsaved[seen.start]
+            if minute.topology != seen.topology:
+                minute.renumber(then.identities, wiring.identities)
+            minute.topology = seen.topology
+            minute.take_in(seen)
+            seen = minute
+        self._unsaved[seen.start] = seen, wiring
+
+    def _file_unseen(self, found: list[Happening], wiring: Wiring, since: float, until: float) -> None:
+        """Files the alerts of a time that no node saw under its own minutes, since a question reads no others. Those
+        minutes stay unrecorded otherwise."""
+        first, end = (int(moment // MINUTE) * MINUTE for moment in (since, until))
+        for start in range(first, end, MINUTE)[-MOST_UNSAVED:]:
+            alerts = (it for it in found if it.source == "alert" and it.spans[0][0] < start + MINUTE)
+            if met := {it.key: it for it in alerts if it.spans[-1][1] >= start}:
+                switches = np.zeros(len(wiring.fabric), SWITCH)
+                self._keep(Stretch(start, MINUTE, wiring.fabric.fingerprint, switches, happenings=met), wiring)
 
     def _go_on_from(self, before: Before, since: float) -> None:
         """Continues from what was last filed. Another node may have seen an alert mitigated meanwhile. One that last
@@ -116,7 +130,7 @@ class Recorder:
         """What was last filed in the timeline, for a node that has just started or was blind. Raises
         LedgerUnavailable."""
         for back_s in LOOK_BACK_S:
-            if stretches := [*self._store.stretches(now - back_s, now, now, WIDTHS[0])]:
+            if stretches := [it for it in self._store.stretches(now - back_s, now, now, WIDTHS[0]) if it.seen]:
                 last = max(stretches, key=lambda stretch: stretch.filed)
                 if not 0 < last.filed.at <= now + AGREE_S:  # 0.2.0 wrote it, or a node whose clock is ahead
                     break
@@ -126,11 +140,11 @@ class Recorder:
         return Before(Filed(), {})
 
     def _ended(self, alerts: AlertState) -> Iterator[Alert]:
-        ended = {
-            (name, alert.fired.seq): alert.last.seq for name, alert in alerts.last.items() if name not in alerts.open
-        }
-        news, self._alerts = [name for (name, _), _ in ended.items() - self._alerts.items()], ended
-        return (alerts.last[name] for name in news)
+        """The alerts that have ended since the last call. A switch may have had several while this node was blind."""
+        every = (alert for name in alerts.last for alert in reversed(alerts.alerts_of(name)))
+        ended = {(it.fired.switch, it.fired.seq, it.last.seq): it for it in every if it.last.state == "resolved"}
+        news, self._alerts = [alert for key, alert in ended.items() if key not in self._alerts], {*ended}
+        return iter(news)
 
     def save(self) -> None:
         """Raises LedgerUnavailable."""
@@ -141,7 +155,8 @@ class Recorder:
                 minute, wiring = self._unsaved[key][0].copy(), self._unsaved[key][1]
             self._store.add(minute, wiring.identities)
             with self._lock:
-                if key in self._unsaved and self._unsaved[key][0].seen == minute.seen:
+                kept = self._unsaved.get(key, (None,))[0]
+                if kept and (kept.seen, kept.happenings) == (minute.seen, minute.happenings):
                     del self._unsaved[key]
 
     def stretches(

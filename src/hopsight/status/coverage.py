@@ -23,6 +23,7 @@ from hopsight.topology.steps import divided
 
 STALE_AFTER_S = 3.0
 READS_KEPT = 16
+UNPROBED_S = 6.0  # chosen: longer than it takes a failed prober's racks to be reported on by another
 NO_FRESH_VIEW = "hopsight cannot reach its ledger or has no fresh analysis"
 NO_FRESH_CELL = "no localizer has a fresh analysis of them"
 DEAF_CELL = "their localizer hears of no probes, replies or copies"
@@ -52,10 +53,22 @@ class Reading:
     cells: Cells | None = None  # if there are several
     division: tuple[int, int] = 0, 0  # the topology and the `cell_size` that gave them
     parts: dict[int, tuple[Coverage, float]] = field(default_factory=dict)  # by cell, each with its `made_after`
+    unprobed_since: np.ndarray | None = field(default=None, compare=False)  # by switch; infinite if it is probed
 
     def followed_by(self, found: Publication, asked_at: float, fabric: Fabric | None = None) -> "Reading":
         """The reading after one more read of the ledger. The newest view says how the fabric is divided. If none is of
         that `fabric` and fresh, the newest is kept as it is, since it tells which topology the localizers have."""
+        after = self._with_views(found, asked_at, fabric)
+        if not (view := after.coverage):
+            return replace(after, unprobed_since=None)
+        is_same = self.coverage and (self.coverage.topology, len(self.coverage.reasons)) == (
+            view.topology,
+            len(view.reasons),
+        )
+        since = np.minimum(self.unprobed_since, asked_at) if is_same and self.unprobed_since is not None else asked_at
+        return replace(after, unprobed_since=np.where(view.reasons == Reason.not_probed, since, np.inf))
+
+    def _with_views(self, found: Publication, asked_at: float, fabric: Fabric | None) -> "Reading":
         after = replace(self, reads=(*self.reads, (asked_at, found.revision))[-READS_KEPT:], cells=None, parts={})
         views = ({0: found.view} if found.view else {}) | dict(found.others)
         dated = {cell: (view, self._made_after(view, asked_at)) for cell, view in views.items()}
@@ -140,6 +153,15 @@ def _blind_fabrics(fabric: Fabric, view: Coverage, restricted: Restricted | None
     return found
 
 
+def _unprobed_racks(fabric: Fabric, reading: Reading, reasons: np.ndarray, absent: list[str], now: float) -> list[str]:
+    """A sentence if racks have stayed unprobed while probers are `absent`, as when no other reaches them."""
+    if not absent or reading.unprobed_since is None or len(reading.unprobed_since) != len(reasons):
+        return []
+    is_lasting = (reasons == Reason.not_probed) & (now - reading.unprobed_since > UNPROBED_S)
+    racks = np.count_nonzero(is_lasting[fabric.first_tor :])
+    return [f"no prober has taken over {racks} of the racks of {', '.join(absent)}"] * bool(racks)
+
+
 def _in_words(unwatched: dict[int, str], cells: Cells) -> list[str]:
     sentences, sizes = [], np.bincount(cells.of_switch)
     for why in dict.fromkeys(unwatched.values()):
@@ -216,6 +238,9 @@ class Picture:
         if restricted:
             restricted.lay_over(self.reasons)
             restricted.lay_over(self.own_reasons)
+        if not (self.blindness or self.blind):
+            absent = [name for name in probers if name not in view.nodes]
+            self.blindness = _unprobed_racks(fabric, reading, self.reasons, absent, now)
         if not self.stale:
             self.reasons[[fabric.number[name] for name in maintenance if name in fabric.number]] = Reason.maintenance
         self.reasons[[fabric.number[name] for name in alerting if name in fabric.number]] = Reason.alert_open
@@ -324,7 +349,8 @@ class Picture:
         return next((suspect for suspect in self.suspects if suspect.switch == switch), None)
 
     def status(self, api: str, expected_nodes: Iterable[str], troubles: list[str]) -> Status:
-        waiting_for = [f"{node} is not reporting" for node in expected_nodes if node not in self._view.nodes]
+        absent, probers = (node for node in expected_nodes if node not in self._view.nodes), self.fabric.prober_names
+        waiting_for = [f"{node} is not reporting" + ", or gets no probe IDs" * (node in probers) for node in absent]
         joining = [node for node, counters in self._view.nodes.items() if counters.get("joining_seconds")]
         waiting_for += [f"{node} is taking over its share" for node in joining]
         waiting_for += [f"{notice.switch}: {CUT_OFF}" for notice in self.notices if notice.text == CUT_OFF]
