@@ -175,6 +175,17 @@ def test_a_localizer_that_starts_before_they_are_handed_over_does_that_itself(st
     assert [each for each in stores.ledger.alerts_after(0) if each.switch == "early"] == events
 
 
+@pytest.mark.cluster
+def test_a_batch_that_is_given_up_has_no_outcomes_for_ids_that_its_prober_left_unused(stores, tmp_path):
+    first = batch_id(lent.reserve_epoch(stores.ledger.etcd, 0), 0)
+    batches = [first + number * MAX_BATCH for number in range(3)]
+    assert Node(tmp_path).ask(stamp="stamp", last_batch=(batches[2], 9000, ""), spent={first: 70, batches[1]: 0})
+    (restarted := Node(tmp_path, ledger=stores.connect())).regain_ledger()
+    stores.eventually(lambda: stores.ledger.read_intent(first))
+    restarted.stand_in.stop()
+    assert [stores.ledger.read_intent(batch).count for batch in batches] == [70, 0, 9000]
+
+
 def test_a_slow_disk_keeps_eight_probers_waiting_no_longer_than_one(tmp_path, monkeypatch):
     node, all_in = Node(tmp_path), threading.Barrier(8, timeout=5)
     monkeypatch.setattr(os, "fdatasync", lambda _: all_in.wait())

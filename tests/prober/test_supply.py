@@ -115,7 +115,7 @@ class Borrower:
         batches = list[int]()
         try:
             while len(batches) < most:
-                batches += self._ledger.borrow_batches(b"", 1, 2, "")
+                batches += self._ledger.borrow_batches(b"", 1, 2, "", {})
         except LedgerUnavailable:
             pass
         return batches

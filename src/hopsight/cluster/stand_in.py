@@ -42,6 +42,7 @@ class Asked(BaseModel):
     apis: list[str] = Field(description="all that the asker knows of")
     stamp: str | None = Field(None, description="of the rules by which a prober plans")
     last_batch: tuple[int, int, str] | None = Field(None, description="its ID, its capacity and its plan in hex")
+    spent: dict[int, int] = Field({}, description="of earlier batches that have ended, how many IDs each has used")
     event: AlertEvent | None = None
     seqs: dict[str, int] = Field({}, description="of each switch, the last unconfirmed event that the asker has")
     is_starting: bool = Field(False, description="it only wants the events, whether or not the node stands in")
@@ -124,8 +125,9 @@ class LedgerOrStandIn:
             ahead_s = epoch - today
         self._reserve_at = time.monotonic() + min(ahead_s + 1, RESERVE_EVERY_S)
 
-    def borrow_batches(self, plan: bytes, capacity: int, how_many: int, stamp: str) -> list[int]:
-        """The IDs of empty batches that every api node has on its disk. None is offered twice, whatever the answer."""
+    def borrow_batches(self, plan: bytes, capacity: int, how_many: int, stamp: str, spent: dict[int, int]) -> list[int]:
+        """The IDs of empty batches that every api node has on its disk. None is offered twice, whatever the answer.
+        `spent` is as in `Asked`."""
         if self._next_batch is None and not self._epochs:
             raise LedgerUnavailable("this prober has no probe IDs left to use without the ledger")
         self._ask_all(stamp=stamp)  # or each refusal would leave batches at some nodes that are never sent
@@ -134,7 +136,7 @@ class LedgerOrStandIn:
             it for it in range(first, first + how_many * MAX_BATCH, MAX_BATCH) if epoch_of(it) == epoch_of(first)
         ]
         self._next_batch = after if epoch_of(after := batches[-1] + MAX_BATCH) == epoch_of(first) else None
-        self._ask_all(stamp=stamp, last_batch=(batches[-1], capacity, plan.hex()))
+        self._ask_all(stamp=stamp, last_batch=(batches[-1], capacity, plan.hex()), spent=spent)
         return batches
 
     # For a localizer

@@ -4,6 +4,7 @@ Their IDs are of an epoch that a prober had reserved, and are used in order from
 stands for them all. A mark says how far they have been opened, and each is opened once, whoever asks and however often.
 """
 
+from collections.abc import Mapping
 from dataclasses import replace
 
 from hopsight.base.records import MAX_BATCH, Intent, batch_id, epoch_of
@@ -33,13 +34,17 @@ def among(etcd: Etcd, unfenced: set[int]) -> set[int]:
     return {epoch for epoch, mark in zip(some, marks, strict=True) if mark}
 
 
-def open_some(etcd: Etcd, last: Intent) -> bool:
-    """Opens the next of the batches up to that one. Returns whether none is left. Raises LedgerUnavailable."""
+def open_some(etcd: Etcd, last: Intent, spent: Mapping[int, int]) -> bool:
+    """Opens the next of the batches up to that one. Returns whether none is left. Raises LedgerUnavailable.
+
+    A batch has only the IDs that its prober says it has `spent`, since each gets an outcome if the batch is given up.
+    """
     key = keys.numbered(keys.LENT, epoch := epoch_of(last.batch))
     (mark,) = etcd.read(get(key))
     first = keys.number_held(mark) + MAX_BATCH if mark else batch_id(epoch, 0)
     if not (batches := range(first, last.batch + 1, MAX_BATCH)[:OPENED_AT_ONCE]):
         return True
-    puts = [put(keys.numbered(keys.OPEN, batch), codec.encode_intent(replace(last, batch=batch))) for batch in batches]
+    intents = (replace(last, batch=batch, count=spent.get(batch, last.count)) for batch in batches)
+    puts = [put(keys.numbered(keys.OPEN, intent.batch), codec.encode_intent(intent)) for intent in intents]
     reply = etcd.txn([written(key, times_written(mark))], [*puts, put(key, keys.checked_digits(batches[-1]))])
     return reply.succeeded and batches[-1] == last.batch

@@ -40,6 +40,7 @@ class Batch:
     owners: list[str]
     rounds: list[Round] = field(default_factory=list)
     used: int = 0
+    is_borrowed: bool = False
 
     @property
     def deadline(self) -> float:
@@ -70,6 +71,7 @@ class Batches:
         self._reserve: list[Batch] = []  # the oldest first
         self._reserved_at, self._largest = -math.inf, 0  # of the capacities that were lately asked for
         self._is_borrowing = False
+        self._spent: dict[int, int] = {}  # the IDs used in each borrowed batch that has ended since the last loan
         self._commits_s = deque([0.0], SLOW_COMMITS)  # how long the last took
         self._asked_at = self._awaited_at = 0.0  # when the last was asked for, and last seen to be unanswered
         self.controls = Controls()  # as last heard. The ledger takes no batch that was planned by any others
@@ -118,14 +120,14 @@ class Batches:
 
     def _borrow(self, now: float) -> None:
         capacity, plan, self._asking = self._capacity_to_reserve(now), Plan.of(self._prober, []).encode(), True
-        borrowed = partial(self._take_borrowed, capacity, now)
-        self._ledger_client.ask("borrow_batches", plan, capacity, 2, self.controls.stamp, then=borrowed)
+        borrowed, spent, self._spent = partial(self._take_borrowed, capacity, now), self._spent, {}
+        self._ledger_client.ask("borrow_batches", plan, capacity, 2, self.controls.stamp, spent, then=borrowed)
 
     def _take_borrowed(self, capacity: int, asked_at: float, numbers: list[int] | Exception) -> None:
         self._asking, self._is_borrowing = False, isinstance(numbers, list)
         for number in numbers if isinstance(numbers, list) else ():
-            self._reserve.append(batch := Batch(number, capacity, asked_at, [], []))  # it gets owners when taken
-            self._committed.append(batch)
+            self._reserve.append(batch := Batch(number, capacity, asked_at, [], [], is_borrowed=True))
+            self._committed.append(batch)  # it gets owners when taken
             self._counters["batches_borrowed"] += 1
 
     def _take_epoch(self, epoch: int | Exception) -> None:
@@ -227,6 +229,8 @@ class Batches:
             return
         for batch in [batch for batch in self._committed if now >= batch.over_at]:
             self._committed.remove(batch)
+            if batch.is_borrowed:
+                self._spent[batch.id] = batch.used
             report, live = Report(batch.id, [sum_up(sent) for sent in batch.rounds], False), self._peers.live(ANALYZER)
             heirs = batch.owners + (owners(live, self._prober, batch.id) if live else [])
             for rank, owner in enumerate([owner for owner in dict.fromkeys(heirs) if owner in live][:2]):

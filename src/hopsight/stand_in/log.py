@@ -17,7 +17,8 @@ ROOM_BYTES = 16 << 20  # derived: a quarter of an hour of eight probers' batches
 
 
 class Entry(BaseModel):
-    last_batch: tuple[int, int, str] | None = None  # as in `Asked`
+    last_batch: tuple[int, int, str] | None = None  # as in `Asked`, like the next
+    spent: dict[int, int] = {}
     event: AlertEvent | None = None
 
 
@@ -32,6 +33,7 @@ class StandInLog:
         self._path, self._end, self.has_room = file, 0, False
         self._file: BinaryIO | None = None
         self.last_batches: dict[int, Intent] = {}  # by epoch, each with the largest capacity in it
+        self.spent: dict[int, int] = {}  # by batch
         self.events: list[AlertEvent] = []  # replaced whole, so any thread may read it
         with suppress(OSError):
             self._end = len(content := file.read_bytes().rstrip(b"\0"))
@@ -71,12 +73,13 @@ class StandInLog:
 
     def clear(self) -> None:
         """Empties the log. If the file stays, its entries are offered to the ledger again, which takes none twice."""
-        self.last_batches, self.events = {}, []
+        self.last_batches, self.spent, self.events = {}, {}, []
         with suppress(OSError):
             self._path.unlink(missing_ok=True)
             self._file, self._end, self.has_room = None, 0, False
 
     def _take(self, entry: Entry) -> None:
+        self.spent |= entry.spent
         if entry.event:
             self.events = [*self.events, entry.event]
         if entry.last_batch:

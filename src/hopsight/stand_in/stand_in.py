@@ -130,7 +130,7 @@ class StandIn:
                 self._known.learn(asked.confirmed, self._tracker.alerts)
                 event = None if asked.event in self._log.events[-1:] else asked.event  # or it is a repeat
                 is_kept = not event or self._takes(event, asked)
-                entry = Entry(last_batch=asked.last_batch, event=event if is_kept else None)
+                entry = Entry(last_batch=asked.last_batch, spent=asked.spent, event=event if is_kept else None)
                 write = self._log.add(entry) if entry.last_batch or entry.event else None
             if write:
                 write()
@@ -209,7 +209,7 @@ class StandIn:
                         (epoch, it) for epoch, it in self._log.last_batches.items() if opened.get(epoch) != it.batch
                     ]
                     for epoch, last in unopened[:1]:
-                        if lent.open_some(self._ledger.etcd, last):
+                        if lent.open_some(self._ledger.etcd, last, self._log.spent):
                             opened[epoch] = last.batch
                     with self._lock:
                         is_done = opened == {epoch: last.batch for epoch, last in self._log.last_batches.items()}
