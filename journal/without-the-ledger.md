@@ -26,14 +26,14 @@ The last row is the least that is safe while one api node can confirm a pause: a
 Take a pause that node A has confirmed. A refuses from when the request arrived until its next reading, and afterwards its rules differ from the prober's. So every batch that lacks the pause was asked for before the request arrived, and is over 2.2 s later, as with the ledger.
 A pause that is asked for during the outage is answered with 503, and stops the lending all the same. A node that restarts has forgotten that, and lends nothing. A prober that is cut off alone finds api nodes that have the ledger, or none.
 
-**No ID is used twice.** Borrowed batches are numbered from an epoch that the prober reserved in the ledger earlier. It is in memory only, and is given up as soon as a commit succeeds. No number is offered twice, whatever the answer was.
-Epochs are reserved one in 15 s, so that the record stays near the calendar, on which the safety of restores rests.
+**No ID is used twice.** Borrowed batches are numbered from an epoch that the prober reserved in the ledger earlier. It is in memory only, and is given up if the ledger loses writes. No number is offered twice, whatever the answer was.
+Epochs are reserved no faster than the calendar passes them, or one in 15 s, so that the record stays near the calendar, on which the safety of restores rests.
 
 **Each probe has one outcome.** A batch is sent only once every api node has it on its disk. Afterwards each node opens the epoch's batches in the ledger, by compare-and-set on a mark, so each is opened once. From there on it is a batch like any other: the first seal stands, and one without a seal is given up as unknown.
 An outcome is missing only if every api node's disk is lost during the outage. The analyzers keep their seals in memory, so one that restarts turns its outcomes into `insufficient_evidence`.
 
 **No alert repeats.** The first api node takes a switch's events only in the order of `seq`, which decides between two localizers. The page has the labels that the confirmed alert will have, so Alertmanager takes the two for one.
-Each node then appends the events by the ledger's own compare-and-set, and passes over one if the switch has an event with that `seq`, or one as new. Until it has done so it tells Alertmanager nothing of that switch, and [acknowledges nothing of it](bugs/GAP2.md). The localizers keep writing to the api nodes until the batches are handed over too.
+Each node then appends the events by the ledger's own compare-and-set, and passes over one if the ledger has it or a localizer's later one: see [admission](one-admission.md). Until it has done so it tells Alertmanager nothing of that switch, and [acknowledges nothing of it](bugs/GAP2.md). The localizers keep writing to the api nodes until the batches are handed over too.
 A localizer that goes back to the ledger sooner [appends them itself](bugs/GAP1.md) first.
 
 **Nothing is confirmed without a quorum.** `/alerts`, the feeds, webhooks and acknowledgements know nothing of all this. The events are served apart, at `/unconfirmed-alerts`.
@@ -64,9 +64,8 @@ They now get the usual 5 s, and a standby keeps its seals for a minute after an 
 ## What is left
 
 - The simulator has no api nodes, so its campaigns still stop probing without a quorum. The seeded outages run on real processes, in `tests/api/test_without_the_ledger.py`.
-- Probing stops for 2 to 5 s as the outage begins, and for good after about 15 minutes, when the four reserved epochs are used up. A prober that has run for under a minute has fewer.
-- A node that restarts during the outage waits for the ledger. If it is a prober, the others take its racks; if it is an api node, all probing stops.
-- If the ledger had taken an event of a switch in its last half second that no api node had read, that switch's unconfirmed events may be passed over. A fault that lasts is alerted again.
+- Probing stops for 2 to 5 s as the outage begins, and for good after about 15 minutes, when the four reserved epochs are used up.
+- A node that restarts during the outage waits for the ledger. If it is a prober, the others take its racks; if it is an api node, [all probing stops](bugs/ADMIT14.md).
 - If a restore loses earlier events of the same switch, the unconfirmed ones get lower numbers, and Alertmanager a new page.
 - It has not been run at 12,000 switches. There the analyzers keep 20,000 seals each, and the older ones become unknown.
 

@@ -20,4 +20,4 @@ A later firing of the same switch, or a growth that had already paged, would hav
 **The drills' check changed with it.** `alerts_acknowledged` wanted an acknowledgement of every alert, also of one whose end reaches the feed together with its firing. It had passed `tenth-no-stores` only by this race.
 It now leaves out an alert that is first seen within 10 s of a lost quorum and is resolved within 3 s of that.
 
-**What is left.** An api node that lost its disk in the outage knows of no such events, and can still acknowledge ahead of them.
+An api node that lost its disk in the outage knows of no such events. They then [follow its acknowledgement](ADMIT9.md).

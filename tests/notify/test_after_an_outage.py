@@ -14,7 +14,7 @@ from hopsight.base.records import AlertEvent, batch_id
 from hopsight.cluster.stand_in import LedgerOrStandIn
 from hopsight.ledger import keys
 from hopsight.ledger.client import LedgerUnavailable
-from hopsight.ledger.etcd.calls import get
+from hopsight.ledger.etcd.calls import GIVE_UP_S, get
 from hopsight.ledger.rollback import note_recovery
 from hopsight.notify.alertmanager import IN_DOUBT
 from hopsight.notify.owed import SHOWN_S
@@ -50,6 +50,11 @@ class Outage:
         """Whether the api nodes admit it."""
         self._nodes._latest_at_api_nodes()
         return self._nodes.append_alert(event)
+
+    def lends(self) -> bool:
+        with suppress(LedgerUnavailable):
+            return bool(self._nodes._ask_all(stamp=""))
+        return False
 
     def await_hand_over(self) -> None:
         for address in self._desk.addresses:
@@ -111,6 +116,21 @@ def test_maintenance_that_was_confirmed_just_before_an_outage_bars_an_alert(desk
     outage.end()
     desk.ledger.end_maintenance("tor-0-1")
     assert not is_taken
+
+
+def test_an_api_node_that_restarts_in_an_outage_lends_again(desk):
+    outage = Outage(desk)
+    lent_before = outage.lends()
+    desk.supervisor.kill("api-1")
+    desk.supervisor.start("api-1")
+    with Client(desk.addresses[1:]) as restarted:
+        desk.until(restarted.status, PATIENCE_S)
+    give_up_at = time.monotonic() + 2 * GIVE_UP_S
+    while not (lends := outage.lends()) and time.monotonic() < give_up_at:
+        time.sleep(0.1)
+    outage.end()
+    assert lent_before
+    assert lends, "it lends nothing"
 
 
 def test_an_acknowledgement_takes_the_place_of_no_unconfirmed_event(desk, client):

@@ -48,6 +48,15 @@ def test_a_node_that_was_paused_while_the_part_was_clean_withdraws_the_pass_too(
     assert pages[0].loss.estimate == pytest.approx(0.01) != fired.loss.estimate
 
 
+def test_a_relapse_is_appended_after_the_switchs_unconfirmed_events(scene, monkeypatch):
+    fired, writes = scene.alert("leaf-0-0"), []
+    monkeypatch.setattr(verifications, "revise", lambda *_: None)
+    ledger = SimpleNamespace(etcd=None, append_alert=lambda event, *_, **__: writes.append(event.grew))
+    (relapses := Relapses(ledger, None)).hand_over = writes.append
+    relapses._handle(scene.alerts.last["leaf-0-0"], [pass_after(fired.seq)], 0, Tally(5, 500))
+    assert writes == ["leaf-0-0", "relapse"]
+
+
 @pytest.mark.cluster
 def test_the_pass_is_withdrawn_and_the_alert_pages_again_once(desk, client):
     def follow(clean_s: float, lost_each_time: int, times: int) -> None:
