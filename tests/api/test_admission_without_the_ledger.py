@@ -115,6 +115,14 @@ def test_a_node_that_lagged_knows_of_a_links_maintenance_before_it_has_the_links
     assert outage.nodes[lagging].works.in_force() == [link]
 
 
+def test_an_unconfirmed_alert_comes_after_a_links_maintenance_though_the_node_missed_other_alerts(outage):
+    link = work("spine", "leaf").model_copy(update={"after_event": 5})
+    reading = WorksReading(moment=(1, 2), works=[link], ended=[], left_s={span_of(link): 60}, alert_events=5)
+    outage.second.works.learn(reading)
+    assert outage.localizer().append_alert(on_link("leaf", "spine"))
+    assert [node.stand_in.alerts().last["leaf"].position for node in outage.nodes] == [6, 6]
+
+
 def test_maintenance_expires_in_an_outage_also_at_a_node_that_was_told_of_it_late(outage, monkeypatch):
     began_at = time.monotonic()
     outage.has_read(outage.second, 2, (work(for_s=15),))

@@ -97,7 +97,7 @@ class StandIn:
     def alerts(self) -> AlertState:
         """The alerts as any node last read them, followed by the unconfirmed events."""
         with self._lock:
-            return self._known.state(self._tracker.alerts, self._log.events)
+            return self._known.state(self._tracker.alerts, self._log.events, self._works.alert_events)
 
     @contextmanager
     def changing_maintenance(self, places: Iterable[tuple[str, str | None]]) -> Iterator[None]:

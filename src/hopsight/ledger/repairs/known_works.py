@@ -12,7 +12,7 @@ from pydantic import BaseModel
 
 from hopsight.base.repairs import Work
 from hopsight.ledger import codec, keys
-from hopsight.ledger.etcd.calls import Etcd, found, get, get_under
+from hopsight.ledger.etcd.calls import Etcd, found, get, get_under, times_written
 from hopsight.ledger.repairs.countdown import TICK_S, Note, span_of
 from hopsight.ledger.repairs.ended import Ended
 
@@ -28,6 +28,7 @@ class WorksReading(BaseModel):
     works: list[Work]
     ended: list[Ended]
     left_s: dict[str, float]  # by `span_of`; at most
+    alert_events: int = 0  # in the feed
 
 
 class _Known(NamedTuple):
@@ -51,6 +52,10 @@ class KnownWorks:
     def ended(self) -> list[Ended]:
         return self._known.reading.ended
 
+    @property
+    def alert_events(self) -> int:
+        return self._known.reading.alert_events
+
     def in_force(self) -> list[Work]:
         (reading, due, _), now = self._known, time.monotonic()
         lasting = (work for work in reading.works if now < due[span_of(work)] + DELETED_WITHIN_S)
@@ -59,15 +64,18 @@ class KnownWorks:
     def read(self, etcd: Etcd) -> None:
         """Raises LedgerUnavailable."""
         prefixes = keys.MAINTENANCE, keys.LINK_MAINTENANCE, keys.LINK_MAINTENANCE_ENDED, keys.MAINTENANCE_LEFT
-        asked_at, reply = time.monotonic(), etcd.txn((), [*map(get_under, prefixes), get(keys.GENERATION)])
-        switches, links, ends, noted, generation = found(reply)
+        asked_at, reads = time.monotonic(), [*map(get_under, prefixes), get(keys.GENERATION), get(keys.ALERT_COUNTER)]
+        switches, links, ends, noted, generation, alerts = found(reply := etcd.txn((), reads))
         works = [codec.from_json(Work, record.value) for record in (*switches, *links)]
         left_s = {span_of(work): work.for_s for work in works}
         for note in (codec.decode_model(Note, record.value) for record in noted):
             left_s = {span: min(seconds, note.left_s.get(span, seconds)) for span, seconds in left_s.items()}
         ended = [codec.from_json(Ended, record.value) for record in ends]
         moment = keys.number_held(generation), reply.header.revision
-        self.learn(WorksReading(moment=moment, works=works, ended=ended, left_s=left_s), asked_at)
+        reading = WorksReading(
+            moment=moment, works=works, ended=ended, left_s=left_s, alert_events=times_written(alerts)
+        )
+        self.learn(reading, asked_at)
 
     def learn(self, reading: WorksReading, asked_at: float | None = None) -> None:
         """Takes the reading if it is newer. One that this node has just `asked_at` the ledger for is newer whatever its
