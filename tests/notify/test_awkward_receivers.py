@@ -148,6 +148,20 @@ def test_news_of_lost_writes_outlasts_a_spell_of_500s(run, events):
         assert "ledger news" in world.accepted and not world.notifier.trouble
 
 
+@pytest.mark.parametrize("status", [400, 409, 422])
+def test_news_of_lost_writes_that_is_rejected_comes_again_and_holds_up_no_alert(run, status):
+    world = run(
+        ONE_ALERT, lambda world, event: status if event == "ledger news" and world.now < 100 else 204, lost=True
+    )
+    assert world.accepted["a firing"] < 2.5 and 100 < world.accepted["ledger news"] < 115
+
+
+def test_a_node_that_another_keeps_from_its_turn_does_not_call_the_receiver_up(run, monkeypatch):
+    claims = (Progress(position=0, claimed=f"another {number}") for number in itertools.count())
+    monkeypatch.setattr(Run, "read", lambda *_: next(claims))
+    assert [run(ONE_ALERT, lambda *_: 204, until).notifier.is_up for until in (10, 20)] == [True, None]
+
+
 def test_a_receiver_that_crashes_on_that_news_gets_its_alerts_and_is_not_called_failing(run):
     world = run(ONE_ALERT, lambda _, event: 500 if event == "ledger news" else 204, lost=True)
     assert world.accepted["b resolved"] < 40 and not world.notifier.trouble

@@ -36,6 +36,11 @@ def after_missing(progress: Progress, first: int, last: int) -> Progress:
     return _without(progress, range(first, last + 1)).model_copy(update={"missed": (*progress.missed, (first, last))})
 
 
+def after_telling_missed(told: tuple[int, int], progress: Progress, is_accepted: bool) -> Progress:
+    missed = tuple(each for each in progress.missed if each != told or not is_accepted)
+    return progress.model_copy(update={"missed": missed})
+
+
 def _without(progress: Progress, positions: set[int] | range) -> Progress:
     rejected = tuple(old for old in progress.rejected if old.position not in positions)
     held = tuple(each for each in progress.held if each[0] not in positions)

@@ -67,6 +67,9 @@ class Queues:
     def is_failing(self, turn: Turn) -> bool:
         return turn in self._failed
 
+    def failing_s(self, turn: Turn, now: float) -> float:
+        return now - self._failed[turn].first_at if turn in self._failed else 0
+
     def next(self, turns: Collection[Turn], flying: Collection[Turn], now: float) -> tuple[float, Turn | None]:
         """When the next message is due, and which it is. New events go first, in the ledger's order, and then the
         retries that are due."""

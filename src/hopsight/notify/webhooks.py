@@ -27,7 +27,7 @@ from hopsight.ledger.lineage import Lineage
 from hopsight.notify.backlog import Backlog, refilled
 from hopsight.notify.flights import Answer, Flights
 from hopsight.notify.notifier import Notifier, Undelivered
-from hopsight.notify.progress import after_acceptance, after_missing, after_rejection, is_history
+from hopsight.notify.progress import after_acceptance, after_missing, after_rejection, after_telling_missed, is_history
 from hopsight.notify.queues import BUSY, RETRY_S, Kind, Queues, Turn, heads
 from hopsight.notify.recoveries import Message, next_message, untold
 from hopsight.notify.signing import read_key, signed_headers
@@ -39,6 +39,7 @@ CLAIM_POLL_S = 0.2
 YIELD_S = 2 * CLAIM_POLL_S  # so that a node which was waiting for the claim has it first
 UNREACHED_S = 60.0  # chosen: for a rejected event at a node that cannot connect, since a try holds the claim so long
 LOSS_TOLD_S = 86_400.0
+CLOSING_TRIED_S = 60.0  # chosen: for the rejected end of a lost alert, since the news that also closes it comes next
 LONGEST_WAIT_S = 3600.0  # chosen: whatever `Retry-After` says
 REJECTIONS = {400, 406, 409, 412, 413, 415, 417, 422, 424, 451}  # the message is at fault
 GONE = 410
@@ -81,6 +82,13 @@ class WebhookNotifier(Notifier):
         self._failing: Turn | None = None  # the message that `trouble` is about
         self._took_event = False  # while it fails on news of the ledger
         self._was_reached = True  # by this node's last request
+        self._taken_at = math.inf  # since when another node has had the claim
+
+    @property
+    def is_up(self) -> bool | None:
+        """None also while another node keeps the claim for longer than an answer may take. Only that one can say."""
+        is_shut_out = self._clock.monotonic() - self._taken_at > ANSWER_S
+        return None if super().is_up and is_shut_out else super().is_up
 
     def _step(self) -> None:
         """Takes the webhook's next turn. A claim is refused once the generation is over, so all that is read before one
@@ -93,7 +101,9 @@ class WebhookNotifier(Notifier):
             self._seen, self._seen_at = progress, self._clock.monotonic()
         unchanged_s = self._clock.monotonic() - self._seen_at
         self._landed = self._landed or (self._flights.landed() if self._flights else None)
-        if progress.claimed not in (None, self._own_claim) and unchanged_s < CLAIM_S:
+        is_taken = progress.claimed not in (None, self._own_claim) and unchanged_s < CLAIM_S
+        self._taken_at = min(self._taken_at, self._clock.monotonic()) if is_taken else math.inf
+        if is_taken:
             self._pause(CLAIM_POLL_S)
         elif self._landed:
             self._claiming(progress, partial(self._after, self._landed))
@@ -233,12 +243,19 @@ class WebhookNotifier(Notifier):
         """A turn's message, and a function that notes its acceptance or rejection."""
         if turn.kind == Kind.news:
             alerts = self._history.alert_reader.open_at(max(claim.position, claim.began * claim.is_new))
+            now = self._clock.monotonic()
             news, sent = next_message(claim, untold(claim, lineage), alerts, self._lost_alerts())
             told = {"told": sent.told, "is_new": False, "closed": sent.closed}
-            return news, lambda now, _: now.model_copy(update=told) if now.told == claim.told else now
+            is_last_try = news.type.startswith("alert.") and self._queues.failing_s(turn, now) > CLOSING_TRIED_S
+
+            def settle(latest: Progress, is_accepted: bool) -> Progress:
+                is_told = (is_accepted or is_last_try) and latest.told == claim.told
+                return latest.model_copy(update=told) if is_told else latest
+
+            return news, settle
         if turn.kind == Kind.missed:
             news = Message.of_missed(*claim.missed[0], claim.generation)
-            return news, lambda now, _: now.model_copy(update={"missed": _but(now.missed, claim.missed[0])})
+            return news, partial(after_telling_missed, claim.missed[0])
         event = self._history.alerts(turn.position - 1, limit=1).events[0]
         message = Message.of(event, lineage.writer_of("alerts", turn.position).id)
         return message.as_history() if is_history(claim, turn.position) else message, partial(self._settle, turn, event)
@@ -283,7 +300,9 @@ class WebhookNotifier(Notifier):
             wait_s = max(claim.retry_after_s, min(error.retry_after_s, LONGEST_WAIT_S))
             return claim.model_copy(update={"retry_after_s": wait_s})
         elif answer.generation == claim.generation:
-            if error:
+            if error and not turn.switch:  # news is tried again, and holds up no event meanwhile
+                self._fail(turn, error, answer.sent_at)
+            elif error:
                 self.counters["failed"] += 1
                 log.warning(f"webhook {self.name} rejected {_in_words(turn)}: {error}")
             else:
@@ -316,7 +335,3 @@ class WebhookNotifier(Notifier):
 
 def _in_words(turn: Turn) -> str:
     return f"the event of {turn.switch} at position {turn.position}" if turn.switch else "news of the ledger"
-
-
-def _but(items: tuple, unwanted: object) -> tuple:
-    return tuple(item for item in items if item != unwanted)
