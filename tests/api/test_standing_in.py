@@ -43,6 +43,16 @@ class Node:
         reply = self.stand_in.serve(None, Asked(**{"apis": ["api-0"]} | asked).model_dump_json().encode())
         return Answer.model_validate_json(reply.body).is_kept if reply.status_code == 200 else None
 
+    def pages(self, repairs=None) -> list[dict]:
+        """What a peer that holds nothing is sent."""
+        self.tracker.read_at, self.tracker.unsteadiness = 0, "no ledger"
+        self.tracker.picture = lambda: SimpleNamespace(blindness=[])
+        peer, sent = Alertmanager(url="http://127.0.0.1:1"), []
+        notifier = AlertmanagerNotifier("a", peer, Notify(), None, self.tracker, repairs, stand_in=self.stand_in)
+        notifier._send = sent.extend
+        notifier._post_from_memory([], time.time())
+        return sent
+
     def regain_ledger(self) -> None:
         self.tracker.last_before_outage, self.tracker.has_ledger = None, True
         self.stand_in.start()
@@ -90,9 +100,7 @@ def test_no_unconfirmed_page_goes_out_for_a_switch_in_maintenance(tmp_path):
     assert node.ask(event=event(1))
     in_maintenance = SimpleNamespace(works=[SimpleNamespace(switch="tor", peer=None)], is_held_back=lambda *_: False)
     for repairs, pages in ((None, 1), (in_maintenance, 0)):
-        peer = Alertmanager(url="http://127.0.0.1:1")
-        notifier = AlertmanagerNotifier("a", peer, Notify(), None, None, repairs, stand_in=node.stand_in)
-        assert len(notifier._unconfirmed([], time.time())) == pages
+        assert len(node.pages(repairs)) == pages
 
 
 @pytest.mark.parametrize(
@@ -106,9 +114,7 @@ def test_an_old_event_is_paged_only_if_no_node_can_have_ended_it(tmp_path, monke
     for second in range(60):
         monkeypatch.setattr(time, "monotonic", lambda second=second: began_at + second)
         assert second not in lent_at or node.ask(stamp="stamp", last_batch=(MAX_BATCH, 9, ""))
-    peer = Alertmanager(url="http://127.0.0.1:1")
-    notifier = AlertmanagerNotifier("a", peer, Notify(), None, None, None, stand_in=node.stand_in)
-    assert len(notifier._unconfirmed([], time.time())) == pages
+    assert len(node.pages()) == pages
 
 
 @pytest.mark.parametrize(("held_s", "pages"), [(0, 1), (60, 0)])
@@ -124,9 +130,7 @@ def test_an_event_that_waited_at_a_paused_node_is_as_old_as_its_request(tmp_path
     localizer._http = httpx.Client(transport=httpx.MockTransport(serve))
     localizer._latest_at_api_nodes()
     assert localizer.append_alert(event(1))
-    peer = Alertmanager(url="http://127.0.0.1:1")
-    notifier = AlertmanagerNotifier("a", peer, Notify(), None, None, None, stand_in=node.stand_in)
-    assert len(notifier._unconfirmed([], time.time())) == pages
+    assert len(node.pages()) == pages
 
 
 @pytest.mark.cluster

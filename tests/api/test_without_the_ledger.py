@@ -18,7 +18,7 @@ from hopsight.cluster.supervisor import ProcessGroup
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.store import backup
 from hopsight.localizer.tuning import WINDOW_S
-from hopsight.notify.alertmanager import REPEAT_S
+from hopsight.notify.own_health import REPEAT_S
 from hopsight.notify.pages import UNCONFIRMED
 from hopsight.status.schema import ProbingRequest
 from hopsight_lab.cluster.local import Cluster

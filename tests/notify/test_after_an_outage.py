@@ -16,7 +16,7 @@ from hopsight.ledger import keys
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd.calls import GIVE_UP_S, get
 from hopsight.ledger.rollback import note_recovery
-from hopsight.notify.alertmanager import IN_DOUBT
+from hopsight.notify.lost_pages import IN_DOUBT
 from hopsight.notify.owed import SHOWN_S
 from hopsight.repair.drain_schema import WorksRequest
 

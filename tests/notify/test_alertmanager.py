@@ -8,7 +8,7 @@ import pytest
 
 from hopsight.api.client import Client
 from hopsight.base.records import Notice
-from hopsight.notify.alertmanager import BLIND_FOR_S, HEARTBEAT_LIFE_S, REPEAT_S
+from hopsight.notify.own_health import BLIND_FOR_S, HEARTBEAT_LIFE_S, REPEAT_S
 from hopsight.status.schema import ProbingRequest
 
 pytestmark = pytest.mark.cluster

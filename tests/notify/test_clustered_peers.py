@@ -8,8 +8,8 @@ import pytest
 
 from hopsight.base.records import LostWrites
 from hopsight.ledger.rollback import note_loss
-from hopsight.notify.alertmanager import HEARTBEAT_LIFE_S, REPEAT_S
 from hopsight.notify.all_clears import OVER, AllClears, peers_after
+from hopsight.notify.own_health import HEARTBEAT_LIFE_S, REPEAT_S
 from hopsight.notify.posted import LOST, key_of, unix_s
 
 PEER_TIMEOUT_S = 15

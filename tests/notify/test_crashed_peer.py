@@ -4,7 +4,8 @@ import time
 
 import pytest
 
-from hopsight.notify.alertmanager import REPEAT_S, TO_CLOSE, TO_CLOSE_S
+from hopsight.notify.own_health import REPEAT_S
+from hopsight.notify.restarts import TO_CLOSE, TO_CLOSE_S
 from tests.notify.test_distinct_pages import PATIENCE_S, incidents, paged
 from tests.notify.test_long_absence import record_of
 

@@ -11,7 +11,7 @@ from hopsight.base.config import Notify
 from hopsight.base.records import Notice
 from hopsight.ledger.alerts.routed import first_labels
 from hopsight.ledger.repairs.works import read_works
-from hopsight.notify.alertmanager import REPEAT_S
+from hopsight.notify.own_health import REPEAT_S
 from hopsight.notify.pages import SENT_LATE
 from hopsight.notify.posted import FAULT, labels_for
 from hopsight.status.schema import ProbingRequest

@@ -42,6 +42,7 @@ def test_a_lost_alert_pages_again_though_the_pager_never_heard_of_the_first_ones
     until(lambda: pager.pages("lost")[:2] == ["firing", "firing"], PATIENCE_S)
 
     assert step(ledger(["kept", "lost"], loss, Generation(id=8, alerts=2, lost=True))) == second
-    step(ledger([], loss))
+    ends = [AlertEvent(switch=switch, seq=2, state="resolved", kind="loss", at=2) for switch in ("kept", "lost")]
+    step(ledger(["kept", "lost"], loss).followed_by(ends))
     until(lambda: pager.pages("kept")[-1] == pager.pages("lost")[-1] == "resolved", PATIENCE_S)
     assert pager.pages("kept") == ["firing", "resolved"]

@@ -11,7 +11,8 @@ from hopsight.base.records import AlertEvent, LostWrites
 from hopsight.ledger import applied
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.lineage import Generation, Lineage
-from hopsight.notify import alertmanager
+from hopsight.notify import alertmanager, posted
+from hopsight.notify.lost_pages import IN_DOUBT
 from hopsight.repair.keeper import RepairKeeper
 from hopsight.status.coverage import Picture, Reading
 
@@ -91,7 +92,7 @@ def test_a_lost_alerts_page_gets_no_all_clear_for_as_long_as_its_switch_is_unobs
     tracker.loss = None  # it is no longer news
     assert after(35, restored) == {"dead"}
     ends_at = peer.alerts()["dead"]["endsAt"]
-    monkeypatch.setattr(alertmanager, "FIRING_LIFE_S", 2 * alertmanager.FIRING_LIFE_S)  # as if half of it had passed
+    monkeypatch.setattr(posted, "FIRING_LIFE_S", 2 * posted.FIRING_LIFE_S)  # as if half of it had passed
     assert after(1, restored) == {"dead"} and peer.alerts()["dead"]["endsAt"] > ends_at
     picture.out_of_view = []
     assert after(28, restored) == {"dead"}
@@ -125,7 +126,7 @@ def test_a_lost_alerts_page_claims_no_fault_while_a_mended_one_cannot_be_told_fr
         if is_flapping and second >= 25:
             assert summary == "mended drops some packets"
         else:
-            assert summary == (f"{alertmanager.IN_DOUBT}mended drops some packets" if second < 32 else None)
+            assert summary == (f"{IN_DOUBT}mended drops some packets" if second < 32 else None)
 
 
 def test_a_lost_alerts_page_gets_no_all_clear_while_the_restore_has_taken_its_part_out_of_the_topology(

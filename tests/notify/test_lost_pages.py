@@ -12,7 +12,7 @@ import pytest
 import yaml
 
 from hopsight.ledger.alerts.deliveries import Deliveries
-from hopsight.notify.alertmanager import REPEAT_S
+from hopsight.notify.own_health import REPEAT_S
 
 pytestmark = pytest.mark.cluster
 

@@ -32,7 +32,7 @@ class Site:
         tracker = SimpleNamespace(
             picture=lambda: picture, unsteadiness=None, loss=None, confirmed_alerts=self._remember
         )
-        history = SimpleNamespace(alerts=lambda *_, limit: None)
+        history = SimpleNamespace(alerts=lambda *_, limit: None, alert_reader=self._history.alert_reader)
         debts = owed.Owed(self._ledger, self._history.alert_reader, lambda *_: False)
         peer = Alertmanager(url="http://127.0.0.1:1")
         self._node = alertmanager.AlertmanagerNotifier("a", peer, Notify(), history, tracker, owed=debts)

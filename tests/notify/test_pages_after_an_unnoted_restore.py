@@ -8,7 +8,8 @@ from hopsight.base.records import LostWrites
 from hopsight.ledger import keys
 from hopsight.ledger.etcd.calls import get
 from hopsight.ledger.rollback import note_loss
-from hopsight.notify.alertmanager import IN_DOUBT, REPEAT_S
+from hopsight.notify.lost_pages import IN_DOUBT
+from hopsight.notify.own_health import REPEAT_S
 from hopsight.status.tracker import SAVE_S
 
 pytestmark = pytest.mark.cluster

@@ -14,7 +14,8 @@ from hopsight.base.records import AlertEvent
 from hopsight.cluster.stand_in import Asked
 from hopsight.cluster.supervisor import Supervisor
 from hopsight.notify import relay
-from hopsight.notify.alertmanager import BLIND_FOR_S, REPEAT_S
+from hopsight.notify.own_health import BLIND_FOR_S, REPEAT_S
+from hopsight.notify.peer import MOST_POST_BYTES, bodies_of
 from hopsight.security.tokens import token_of
 from hopsight_lab.cluster.ports import Ports
 
@@ -40,6 +41,19 @@ def test_the_page_and_its_all_clear_go_through_the_other_and_no_blindness_is_pag
             desk.append("tor-0-1", "resolved")
             desk.until(lambda: pager.pages("tor-0-1") == ["firing", "resolved"])
             assert not pager.pages(None)
+
+
+def test_a_relay_passes_on_the_largest_post(desk, tools, notify):
+    peer = tools.alertmanager(tools.receiver())
+    notify(alertmanagers={"a": {"url": peer.url}})
+    url, own = f"http://{desk.addresses[0]}/relay/a/alerts", {"authorization": token_of(load_config(desk.config_file))}
+    alerts = [{"labels": {"alertname": "Many", "switch": f"{n}"}, "annotations": {"a": "x" * 900}} for n in range(999)]
+    bodies = [*bodies_of(alerts)]
+    assert len(bodies) == 2 and max(map(len, bodies)) <= MOST_POST_BYTES
+    for body in bodies:
+        stamp = httpx.get(url, headers=own).headers[relay.STAMP]
+        assert httpx.post(url, content=body, headers=own | {relay.STAMP: stamp}).status_code == 200
+    assert len(peer.alerts("Many")) == len(alerts)
 
 
 def test_a_relay_serves_only_the_cluster_and_passes_on_no_post_that_was_held_up(desk, tools, notify):

@@ -11,8 +11,9 @@ from hopsight.base.config import Alertmanager, Notify
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.etcd.calls import GIVE_UP_S, LedgerUnavailable
 from hopsight.notify import alertmanager
-from hopsight.notify.alertmanager import BLIND_FOR_S, HEARTBEAT, HEARTBEAT_LIFE_S
 from hopsight.notify.notifier import FIRST_RETRY_S
+from hopsight.notify.own_health import BLIND_FOR_S, HEARTBEAT_LIFE_S
+from hopsight.notify.posted import HEARTBEAT
 
 
 def picture_of(blindness: list[str]) -> SimpleNamespace:
@@ -29,8 +30,8 @@ def pages(monkeypatch):
 
     def at(second: float, beat_age_s: float | None) -> bool:
         clock.now, ages = second, [] if beat_age_s is None else [beat_age_s]
-        held = [notifier._health_alert(HEARTBEAT, "none", "", second - age, HEARTBEAT_LIFE_S) for age in ages]
-        posted = {alert["labels"]["alertname"]: alert for alert in notifier._own_health(held, second)}
+        held = [notifier._health.alert(HEARTBEAT, "none", "", second - age, HEARTBEAT_LIFE_S) for age in ages]
+        posted = {alert["labels"]["alertname"]: alert for alert in notifier._health.sight(held, second, second)}
         if beat := posted.pop(HEARTBEAT, None):
             dated = alertmanager.unix_s(beat["endsAt"]) - HEARTBEAT_LIFE_S
             assert dated == pytest.approx(tracker.saw_at, abs=0.002) and all(dated > second - age for age in ages)
@@ -74,7 +75,9 @@ def test_a_node_that_was_cut_off_earlier_waits_from_when_the_other_last_saw(monk
 
     other, cut_off, held = notifier(104), notifier(0), {}
     for clock.now, node in ((100, other), (103, cut_off), (105, other), (108, cut_off), (110, other), (113, cut_off)):
-        held |= {alert["labels"]["alertname"]: alert for alert in node._own_health([*held.values()], clock.now)}
+        held |= {
+            alert["labels"]["alertname"]: alert for alert in node._health.sight([*held.values()], clock.now, clock.now)
+        }
     assert alertmanager.BLIND not in held
 
 
@@ -98,9 +101,9 @@ def test_the_page_goes_out_on_time_though_each_step_waits_for_the_ledger(monkeyp
     tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]), unsteadiness=None)
     tracker.confirmed_alerts, tracker.saw_at = confirmed_alerts, saw_at if who_saw == "this node" else 0
     notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
-    beat = notifier._health_alert(HEARTBEAT, "none", "", saw_at - 4 * (who_saw == "this node"), HEARTBEAT_LIFE_S)
+    beat = notifier._health.alert(HEARTBEAT, "none", "", saw_at - 4 * (who_saw == "this node"), HEARTBEAT_LIFE_S)
     notifier._get = lambda *_: ({"date": formatdate(clock.now, usegmt=True)}, json.dumps([beat]))
-    notifier._post, notifier._stopped, notifier._saw_at, paged_at = post, SimpleNamespace(wait=wait), 0, []
+    notifier._post, notifier._stopped, notifier._health.saw_at, paged_at = post, SimpleNamespace(wait=wait), 0, []
     while not paged_at:
         with suppress(LedgerUnavailable):
             notifier._step()
@@ -141,7 +144,7 @@ def test_a_slow_peer_does_not_make_a_node_that_sees_seem_blind(monkeypatch, requ
     request_s *= is_slow_for_both
     for tenth in range(1200, 1900):
         clock.now = tenth / 10
-        assert not alertmanager.named(alertmanager.BLIND, cut_off._own_health(*cut_off._read_peer()))
+        assert not alertmanager.named(alertmanager.BLIND, cut_off._health.sight(*cut_off._read_peer(), clock.now))
 
 
 def test_blindness_that_the_peer_holds_is_not_posted_again(monkeypatch):
@@ -150,9 +153,9 @@ def test_blindness_that_the_peer_holds_is_not_posted_again(monkeypatch):
     monkeypatch.setattr(alertmanager, "time", clock)
     tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]), unsteadiness=None, saw_at=0)
     node = alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
-    clock.now, old_beat = 100, node._health_alert(HEARTBEAT, "none", "", 80, HEARTBEAT_LIFE_S)
-    (page,) = node._own_health([old_beat], 100)
-    assert node._own_health([old_beat, page], 101) == []
+    clock.now, old_beat = 100, node._health.alert(HEARTBEAT, "none", "", 80, HEARTBEAT_LIFE_S)
+    (page,) = node._health.sight([old_beat], 100, 100)
+    assert node._health.sight([old_beat, page], 101, 100) == []
 
 
 def test_the_last_heartbeat_before_the_peer_turned_slow_is_given_longer(monkeypatch):
@@ -160,6 +163,6 @@ def test_the_last_heartbeat_before_the_peer_turned_slow_is_given_longer(monkeypa
     monkeypatch.setattr(alertmanager, "time", SimpleNamespace(monotonic=lambda: 100))
     tracker = SimpleNamespace(picture=lambda: picture_of(["no ledger"]), unsteadiness=None, saw_at=0)
     node = alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
-    node._saw_at, node._request_s = 0, 4.5
-    beat = node._health_alert(HEARTBEAT, "none", "", 100 - alertmanager.REPEAT_S - 2 * 4.5, HEARTBEAT_LIFE_S)
-    assert node._own_health([beat], 100) == []
+    node._health.saw_at, node._health.request_s = 0, 4.5
+    beat = node._health.alert(HEARTBEAT, "none", "", 100 - alertmanager.REPEAT_S - 2 * 4.5, HEARTBEAT_LIFE_S)
+    assert node._health.sight([beat], 100, 100) == []

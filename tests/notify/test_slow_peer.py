@@ -17,8 +17,9 @@ from hopsight.base.config import Alertmanager, Notify
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.etcd.calls import GIVE_UP_S, LedgerUnavailable
 from hopsight.notify import alertmanager
-from hopsight.notify.alertmanager import BLIND, BLIND_FOR_S
 from hopsight.notify.notifier import REQUEST_S, Undelivered
+from hopsight.notify.own_health import BLIND_FOR_S
+from hopsight.notify.posted import BLIND
 
 Path = Callable[[float], tuple[float, float]]  # for a request made at that second, its time to the peer and back
 

@@ -14,7 +14,7 @@ from hopsight.base.records import AlertEvent, Coverage
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.store import backup
 from hopsight.localizer.alerts.alerting import RESOLVED_BEFORE
-from hopsight.notify.alertmanager import REPEAT_S
+from hopsight.notify.own_health import REPEAT_S
 from hopsight.topology.load import load_fabric
 from hopsight_lab.cluster.local import Cluster
 from hopsight_lab.scenario.schema import Scenario

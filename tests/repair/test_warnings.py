@@ -6,9 +6,9 @@ import pytest
 from hopsight.base.config import Alertmanager, Notify
 from hopsight.base.records import Reason
 from hopsight.notify import notices
-from hopsight.notify.alertmanager import timestamp
 from hopsight.notify.notice_ends import Sight, Subject
 from hopsight.notify.notices import NoticeNotifier
+from hopsight.notify.posted import timestamp
 from hopsight.repair import happenings
 from hopsight.repair.labels import Labels
 from hopsight.repair.parts import Parts

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hopsight.notify.alertmanager import BLIND_FOR_S
+from hopsight.notify.own_health import BLIND_FOR_S
 from hopsight.status.lapses import STEADY_S, Lapses
 
 

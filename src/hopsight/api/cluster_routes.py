@@ -3,8 +3,10 @@
 import asyncio
 import hmac
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 
 from fastapi import Request, Response
+from starlette.requests import ClientDisconnect
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from hopsight.base.config import Config
@@ -25,5 +27,6 @@ class ClusterRoutes:
         if not (handler and hmac.compare_digest(dict(scope["headers"]).get(b"authorization", b""), self._token)):
             return await self._app(scope, receive, send)
         request = Request(scope, receive)
-        response = await asyncio.to_thread(handler, request, await request.body())
-        await response(scope, receive, send)
+        with suppress(ClientDisconnect):
+            response = await asyncio.to_thread(handler, request, await request.body())
+            await response(scope, receive, send)

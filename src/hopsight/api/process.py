@@ -82,7 +82,8 @@ def run(config: Config, name: str) -> None:
         history = stack.enter_context(closing(History(config, ledger)))
         tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology), expiries)
         gnmi = SwitchWatch(config.gnmi, tracker.fabric) if config.gnmi else None
-        repairs, stand_in = RepairKeeper(config, ledger, tracker, name, gnmi), StandIn(config, name, ledger, tracker)
+        stand_in = StandIn(config, name, ledger, tracker)
+        repairs = RepairKeeper(config, ledger, tracker, name, gnmi, stand_in.alerts)
         repairs.relapses.hand_over = stand_in.hand_over
         notifiers, warners = notifiers_for(config, name, ledger, history, tracker, repairs, stand_in)
         in_loop = AlertFeed(history), OutcomeFeed(history, len(config.probers))

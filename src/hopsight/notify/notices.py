@@ -11,10 +11,19 @@ from urllib.parse import quote, urlencode
 from hopsight.base.config import Alertmanager, Notify
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.repairs.happening import Happening
-from hopsight.notify.alertmanager import FIRING_LIFE_S, OVER_LONG_AGO, endpoint_of
 from hopsight.notify.notice_ends import Sight, Subject
-from hopsight.notify.notifier import Caller, Notifier, clock_of
-from hopsight.notify.posted import NOTICE, LabelSet, Posted, as_resolved, labels_for, timestamp
+from hopsight.notify.notifier import Caller, clock_of
+from hopsight.notify.peer import PeerNotifier
+from hopsight.notify.posted import (
+    NOTICE,
+    OVER_LONG_AGO,
+    LabelSet,
+    Posted,
+    as_firing,
+    as_resolved,
+    labels_for,
+    timestamp,
+)
 from hopsight.notify.routing import ROUTING, routing_of
 from hopsight.repair.gnmi.views import SOURCE
 from hopsight.repair.gnmi.watch import SwitchWatch
@@ -35,8 +44,7 @@ RECALL_S = 600.0  # chosen: how often the ledger is asked for warnings that a no
 ENDED_S = 12.0  # derived: after a restart or a gap in probing, a localizer finds lasting trouble again by then
 
 
-class NoticeNotifier(Notifier):
-    kind = "alertmanager"
+class NoticeNotifier(PeerNotifier):
     longest_retry_s = 5.0
 
     def __init__(
@@ -50,8 +58,7 @@ class NoticeNotifier(Notifier):
         gnmi: SwitchWatch | None = None,
     ) -> None:
         super().__init__(name, peer, caller)
-        (self._url, self._headers), self._settings = endpoint_of(peer), settings
-        self._tracker, self._repairs, self._gnmi = tracker, repairs, gnmi
+        self._settings, self._tracker, self._repairs, self._gnmi = settings, tracker, repairs, gnmi
         self._told: set[Subject] = set()
         self._gone_s: dict[Subject, float] = {}  # for each warning: how long it has been in sight without its notice
         self._places: dict[Subject, list[Place]] = {}  # that its notice last named
@@ -83,12 +90,9 @@ class NoticeNotifier(Notifier):
         news += (as_resolved(forgotten | {"labels": self._sent[each]}, peer_now) for each in ended - dict(held).keys())
         for subject, alert in (each for each in lacking + held * is_due if each[0] not in ended):
             words = alert["annotations"] | ({"summary": wanted[subject][0]} if subject in wanted else {})
-            life = {"endsAt": timestamp(peer_now + FIRING_LIFE_S)}
-            news.append(as_resolved(alert, peer_now) | life | {"annotations": words})
-        if news:
-            self._post(self._url, self._headers, json.dumps(news).encode())
+            news.append(as_firing(alert, peer_now) | {"annotations": words})
+        self._send(news)
         self._repairs.forget_labels([self._labels(subject) for subject in ended])
-        self._clear_trouble()
         self._told, self._told_at, self._has_held = set(wanted), time.monotonic(), bool(wanted or held)
         self._renewed_at = self._told_at if is_due else self._renewed_at
         sent = self._sent | {subject: alert["labels"] for subject, alert in lacking + held}

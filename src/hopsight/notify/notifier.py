@@ -139,6 +139,10 @@ class Notifier(ABC):
     def _pause(self, seconds: float) -> None:
         self._stopped.wait(seconds)
 
+    def _await_ledger(self) -> None:
+        """Waits between two steps, after one that found no ledger."""
+        self._pause(FIRST_RETRY_S)
+
     def _call(self, method: str, url: str, headers: dict[str, str], body: bytes | None) -> httpx.Response:
         return self._caller.call(method, url, headers, body)
 
@@ -171,7 +175,7 @@ class Notifier(ABC):
                 self._has_ledger, retry_s = True, retry_s if self.trouble else FIRST_RETRY_S
             except LedgerUnavailable:  # the tracker reports that
                 self._has_ledger = False
-                self._pause(FIRST_RETRY_S)
+                self._await_ledger()
             except Exception as error:  # whatever it was, deliveries must go on
                 self._note_trouble(error)
                 self._pause(retry_s)

@@ -26,6 +26,7 @@ class Pages:
     def __init__(self, settings: Notify, alerts: AlertState, held: list[Posted]) -> None:
         self._settings, self.alerts = settings, alerts
         self.held = {key_of(page["labels"]): page for page in named(FAULT, held)}
+        self.unreplaced: set[str] = set()  # switches whose last page is held back, so that the one before it stands
 
     def last_of(self, alert: Alert) -> LabelSet:
         """The labels of an alert's last page."""
@@ -36,10 +37,12 @@ class Pages:
         return self.held.get(key_of(self.last_of(alert)))
 
     def is_open(self, labels: LabelSet, *ignored: str) -> bool:
-        """Whether the labels are of an open alert's last page, or of an earlier page with the same severity."""
+        """Whether the labels are of an open alert's last page, or of an earlier page that nothing has replaced.
+        A page replaces those of another severity."""
         if (switch := labels.get("switch")) not in self.alerts.open:
             return False
         alert, ignored = self.alerts.last[switch], ("page", *ignored)
+        ignored += ("severity",) * (switch in self.unreplaced)
         pages = ["", *map(str, range(1, alert.claim.page + 1))]
         is_same_alert = _without(labels, *ignored) == _without(self._labels(alert, alert.claim), *ignored)
         return is_same_alert and labels.get("page", "") in pages

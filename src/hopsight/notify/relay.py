@@ -15,8 +15,8 @@ import httpx
 from fastapi import Request, Response
 
 from hopsight.base.config import Config
-from hopsight.notify.alertmanager import endpoint_of
 from hopsight.notify.notifier import REQUEST_S, Caller, Undelivered
+from hopsight.notify.peer import endpoint_of
 from hopsight.security import tls
 from hopsight.security.tls import trust_for
 from hopsight.security.tokens import token_of

@@ -49,6 +49,8 @@ class Routing:
     def __init__(self, settings: Notify, repairs: RepairKeeper | None) -> None:
         self._settings, self._repairs = settings, repairs
         self._held: dict[Key, list[tuple[LabelSet, dict[str, str]]]] = {}
+        self._first: dict[Key, LabelSet] = {}  # of the pages that this node has posted, or seen at the peer
+        self._stored: set[Key] = set()  # those of them whose labels the ledger is known to have
 
     def strip(self, held: list[Posted]) -> list[Posted]:
         self._held = defaultdict(list)
@@ -65,16 +67,32 @@ class Routing:
         """Adds each page's routing labels. If the peer has a page under two sets, both are kept up, and end
         together."""
         lacking = [fault for fault in faults if key_of(fault["labels"]) not in self._held]
+        if self._repairs and has_ledger and any(key_of(fault["labels"]) not in self._first for fault in lacking):
+            self._repairs.await_labels()
         new = {key_of(fault["labels"]): self._new(fault, alerts) for fault in lacking}
+        new = {key: (self._first.get(key, labels), annotations) for key, (labels, annotations) in new.items()}
         with suppress(LedgerUnavailable):  # the page must go out all the same
             if self._repairs and new and has_ledger:
                 firsts = self._repairs.first_labels([(dict(key), labels) for key, (labels, _) in new.items()])
                 new = {key: (first, new[key][1]) for key, first in zip(new, firsts, strict=True)}
+                self._stored |= new.keys()
+        self._first |= {key: labels for key, (labels, _) in new.items()}
         return [
             fault | {"labels": labels | fault["labels"], "annotations": annotations | fault.get("annotations", {})}
             for fault in faults
             for labels, annotations in self._held.get(key_of(fault["labels"])) or [new[key_of(fault["labels"])]]
         ]
+
+    def store(self, are_open: set[Key], alerts: AlertState) -> None:
+        """Leaves in the ledger the labels of the open pages that went out without it, and forgets those of the alerts
+        that this node has forgotten. Raises LedgerUnavailable."""
+        self._first |= {key: self._held[key][0][0] for key in (are_open & self._held.keys()) - self._stored}
+        if self._repairs and (unstored := [*(are_open & self._first.keys()) - self._stored]):
+            firsts = self._repairs.first_labels([(dict(key), self._first[key]) for key in unstored])
+            self._first |= zip(unstored, firsts, strict=True)
+            self._stored.update(unstored)
+        known = {key for key in self._first if key in self._held or raising(dict(key), alerts)}
+        self._first, self._stored = {key: self._first[key] for key in known}, self._stored & known
 
     def _new(self, fault: Posted, alerts: AlertState) -> tuple[dict[str, str], dict[str, str]]:
         labels, annotations = dict[str, str](), dict[str, str]()

@@ -5,7 +5,7 @@ import threading
 from collections.abc import Iterable
 
 from hopsight.base.repairs import Work
-from hopsight.ledger.alerts.state import Alert
+from hopsight.ledger.alerts.state import WITHOUT_LEDGER, Alert
 from hopsight.ledger.repairs.ended import Ended
 from hopsight.repair.happenings import faulty_places
 from hopsight.repair.wiring import Place, Wiring, by_its_host
@@ -86,7 +86,8 @@ class Holds:
 
 def _began_before(work: Work, alert: Alert) -> bool:
     """Whether the maintenance began before the alert, by the ledger's order. A record of 0.2.0 has only its writer's
-    clock."""
+    clock. So has an unconfirmed alert, whose place in that order is too early at a node that has missed events."""
+    is_earlier = (work.since or work.at) <= alert.fired.at
     if work.after_event is None:
-        return (work.since or work.at) <= alert.fired.at
-    return work.after_event < alert.position
+        return is_earlier
+    return work.after_event < alert.position or (is_earlier and alert.fired.note == WITHOUT_LEDGER)

@@ -46,6 +46,7 @@ from hopsight.topology.fabric import Fabric
 NOTE_S, FOLLOW_S, DELAYS_S = 1.0, 1.0, 2.0
 SHARED_S = 1.0  # chosen: two views
 READ_AHEAD_S = 60.0  # derived: the timeline gains a stretch each minute
+LABELS_S, FIRST_LABELS_S = 1.5, 3.0  # chosen: the most that a page waits for labels; at a node that has just started
 SAVE_S = 15.0  # chosen: if every api node dies, so much of the timeline is unrecorded
 
 log = structlog.get_logger()
@@ -55,8 +56,17 @@ class RepairKeeper:
     """Keeps labels, maintenance, the timeline and delays fresh. Thread-safe."""
 
     def __init__(
-        self, config: Config, ledger: Ledger, tracker: Tracker, node: str = "", gnmi: SwitchWatch | None = None
+        self,
+        config: Config,
+        ledger: Ledger,
+        tracker: Tracker,
+        node: str = "",
+        gnmi: SwitchWatch | None = None,
+        all_alerts: Callable[[], AlertState] | None = None,
     ) -> None:
+        """`all_alerts` gives the confirmed and the unconfirmed alerts as one."""
+        self._all_alerts = all_alerts or (lambda: tracker.alerts)
+        self._has_labels = False
         self._countdown = Countdown(ledger.etcd, node)
         self._etcd, self._tracker, self._node = ledger.etcd, tracker, node
         self.relapses, self._probing = Relapses(ledger, tracker), config.probing
@@ -82,7 +92,8 @@ class RepairKeeper:
 
     def start(self) -> None:
         for chore, first_s, every_s in (
-            (self._follow, 0, FOLLOW_S),
+            (self.catch_up, 0, FOLLOW_S),
+            (self._read_labels, 0, FOLLOW_S),
             (self._count_down, 0, TICK_S),
             (self.note, 0, NOTE_S),
             (
@@ -205,27 +216,31 @@ class RepairKeeper:
         return seen
 
     def catch_up(self) -> None:
-        """Reads maintenance and labels before a page, so that it is held back and routed alike at every node. Raises
-        LedgerUnavailable."""
+        """Reads the maintenance before a page, so that every node holds it back alike. Raises LedgerUnavailable."""
         self._works.read(self._etcd)
-        if self.label_store.read() is not self.last_labels.labels:
-            self.labels(self._tracker.fabric)
+
+    def await_labels(self) -> None:
+        """Reads the labels before a page, for a short time at most. After a large import that takes far longer, and the
+        page then goes out with the labels from before it."""
+        (reader := threading.Thread(target=self._try, args=[self._read_labels], name="labels", daemon=True)).start()
+        reader.join(LABELS_S if self._has_labels else FIRST_LABELS_S)
 
     def _count_down(self) -> None:
         picture = self._tracker.picture()
         self._countdown.tick(not picture.stale and is_shared(picture.nodes, time.time()))
 
-    def _follow(self) -> None:
-        self.catch_up()
+    def _read_labels(self) -> None:
+        self.label_store.read()
         self.labels(self._tracker.fabric)
+        self._has_labels = True
 
     def _review_power(self) -> None:
         if self.gnmi:
-            self.gnmi.review_power(self._tracker.alerts, self.wiring(self._tracker.fabric))
+            self.gnmi.review_power(self._all_alerts(), self.wiring(self._tracker.fabric), self._tracker.picture())
 
     def _read_ports(self) -> None:
         if self.gnmi:
-            self.gnmi.read_ahead(self._tracker.alerts, self.wiring(self._tracker.fabric))
+            self.gnmi.read_ahead(self._all_alerts(), self.wiring(self._tracker.fabric))
 
     def _read_delays(self) -> None:
         if (classes := class_names(self._probing, self._tracker.fabric)) != self.delays.classes:
@@ -241,9 +256,13 @@ class RepairKeeper:
     def _repeat(self, chore: Callable[[], object], wait_s: float, every_s: float) -> None:
         while not self._stopped.wait(wait_s):
             wait_s = every_s
-            try:
-                chore()
-            except LedgerUnavailable:  # the tracker reports that
-                pass
-            except Exception:  # whatever it was, the next turn may go well
-                log.exception("a chore of the api node failed", chore=chore.__name__)
+            self._try(chore)
+
+    @staticmethod
+    def _try(chore: Callable[[], object]) -> None:
+        try:
+            chore()
+        except LedgerUnavailable:  # the tracker reports that
+            pass
+        except Exception:  # whatever it was, the next turn may go well
+            log.exception("a chore of the api node failed", chore=chore.__name__)

@@ -164,6 +164,11 @@ class Tracker:
         return self._has_quorum and self._read_at > -math.inf
 
     @property
+    def read_at(self) -> float:
+        """When the last reading of the ledger that succeeded was asked for, by the monotonic clock."""
+        return self._read_at
+
+    @property
     def last_before_outage(self) -> LastRead | None:
         """What was last read before the ledger was lost; None while this node has it, or if it has never had it."""
         with self._changing:
@@ -303,8 +308,12 @@ class Tracker:
         """Reads the ledger's news. Alerts come first, so that no view is shown without the alerts that were open before
         it."""
         due_at = self._read_at + COVERAGE_POLL_S
-        if self._history.await_alerts(self.alerts.cursor, due_at - time.monotonic()):
-            self._catch_up()
+        if heard := self._history.await_alerts(self.alerts.cursor, due_at - time.monotonic()):
+            try:
+                self._catch_up()
+            except LedgerUnavailable:  # they were committed, and must be paged though no read can follow
+                self.alerts = self.alerts.followed_by(heard)
+                raise
         if (now := time.monotonic()) >= due_at:
             found, last_alert, controls, lineage = self._ledger.read_present()
             self._read_trouble, self._slowness = None, SLOW if time.monotonic() - now > SLOW_READ_S else None

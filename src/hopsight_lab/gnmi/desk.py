@@ -12,7 +12,7 @@ from hopsight.base.records import AlertEvent
 from hopsight.base.repairs import Verification
 from hopsight.ledger.alerts.state import Alert
 from hopsight.repair.gnmi import cables, report
-from hopsight.repair.gnmi.power import PowerHolds, is_forwarding, maybe_off
+from hopsight.repair.gnmi.power import PowerHolds, forwarding_s, maybe_off
 from hopsight.repair.gnmi.protocol import Protocol
 from hopsight.repair.gnmi.state import Switch, by_switch, dated, views_of
 from hopsight.repair.gnmi.views import Port, Views
@@ -98,7 +98,7 @@ class GnmiDesk(Desk):
         reviewed = [alert for alert in alerts if alert.state != "resolved" and maybe_off(alert.claim)]
         power.review(reviewed, wiring, self.feed.read(power.ports(reviewed, wiring)), now, now)
         for alert in alerts:
-            is_held = power.holds(alert, is_forwarding(alert.claim, self._picture), now, now)
+            is_held = power.holds(alert, forwarding_s(alert.claim, self._picture), now, now)
             verdict, readings = power.verdict(alert, now), []
             if with_readings and alert.state != "resolved":
                 views = self.feed.read([port for some in report.ports_of(alert.claim, wiring) for port in some], True)

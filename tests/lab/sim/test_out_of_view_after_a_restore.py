@@ -5,13 +5,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from hopsight.base.config import Alertmanager, Notify
+from hopsight.base.config import Notify
 from hopsight.base.records import AlertEvent, Loss, LostWrites, Publication
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.lineage import Generation, Lineage
-from hopsight.notify import alertmanager
+from hopsight.notify import lost_pages
 from hopsight.notify.pages import Pages
-from hopsight.notify.posted import labels_for
+from hopsight.notify.posted import FAULT, labels_for
 from hopsight.status.coverage import Picture
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.simulation import Simulation
@@ -62,21 +62,20 @@ def test_a_lost_page_is_kept_while_its_fault_is_out_of_view(fault: dict, warned:
     """The pages of two mended switches are not kept, though the backup has a warning for one."""
     simulation, saved, kept = simulation_of(fault), [*map(warning, [*warned, "spine-0-0"])], list[set[str]]()
     tracker = SimpleNamespace(loss=LostWrites(text="restored"))
-    notifier = alertmanager.AlertmanagerNotifier("a", Alertmanager(url="http://127.0.0.1:1"), Notify(), None, tracker)
+    lost = lost_pages.LostPages(Notify(), None, tracker, None)
     alerts = AlertState(lineage=Lineage((Generation(), Generation(id=7, alerts=len(saved), lost=True))))
     held = [
         {
-            "labels": labels_for(Notify(), alertmanager.FAULT, severity="critical", switch=switch),
+            "labels": labels_for(Notify(), FAULT, severity="critical", switch=switch),
             "annotations": {"seq": "2"},
         }
         for switch in (fault["switch"], "spine-0-0", "tor-1-0")
     ]
-    monkeypatch.setattr(alertmanager, "KEPT_S", KEPT_S)
+    monkeypatch.setattr(lost_pages, "KEPT_S", KEPT_S)
 
     def step(at: float, picture: Picture) -> None:
-        monkeypatch.setattr(alertmanager, "time", SimpleNamespace(monotonic=lambda: at))
         tracker.picture = lambda: picture
-        kept.append(notifier._kept(Pages(Notify(), alerts.followed_by(saved), held)))
+        kept.append(lost.kept(Pages(Notify(), alerts.followed_by(saved), held), at))
 
     restore(simulation, saved, step)
     assert (len(kept[0]), kept[-1]) == (len(held), {fault["switch"]})

@@ -1,9 +1,13 @@
 """A ToR below two top switches stops. Its page lists three causes, and the lab's agents tell them apart."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from hopsight.base.records import Cause, Either
-from hopsight.repair.gnmi.power import PowerHolds
+from hopsight.repair.gnmi import watch
+from hopsight.repair.gnmi.power import PowerHolds, Surroundings
+from hopsight.repair.gnmi.views import PortView, Views
 from hopsight.status.wording import describe_fault
 from hopsight_lab.gnmi import agents, desk
 from hopsight_lab.gnmi.desk import SETTINGS, SimulatedFeed
@@ -17,21 +21,23 @@ CAUSES = {"fault": "it is dead", "switched_off": "it was switched off", "link": 
 
 
 class Stop:
-    def __init__(self, scene, events: list, *troubles: Trouble, settings=SETTINGS, at: float = 20) -> None:
+    def __init__(
+        self, scene, events: list, *troubles: Trouble, settings=SETTINGS, at: float = 20, before=(), alerted_s=0.6
+    ) -> None:
         self.scene, self.feed, self.power = scene, SimulatedFeed(scene.fabric, 0), PowerHolds(settings, 0)
         self.troubles = troubles
-        self.feed.run_until(at, (), troubles)
-        self.feed.run_until(at + 0.6, events, troubles)
+        self.feed.run_until(at, before, troubles)
+        self.feed.run_until(at + alerted_s, events, troubles)
         causes = [Cause(kind=kind, switches=[TOR], text=text) for kind, text in CAUSES.items()]
         scene.alert(
-            TOR, at=at + 0.6, kind="down", signature=[1], either=Either(seen="it is unreachable", causes=causes)
+            TOR, at=at + alerted_s, kind="down", signature=[1], either=Either(seen="it is unreachable", causes=causes)
         )
 
-    def paged_after(self, events: list, seconds: float, forwards: bool = False) -> float | None:
+    def paged_after(self, events: list, seconds: float, clean_s=lambda _: 0) -> float | None:
         start, alert, wiring = self.feed.now, self.scene.alerts.last[TOR], self.scene.wiring
         while (now := self.feed.now) <= start + seconds:
             self.power.review([alert], wiring, self.feed.read(self.power.ports([alert], wiring)), now, now)
-            if not self.power.holds(alert, forwards, now, now):
+            if not self.power.holds(alert, clean_s(now - start), now, now):
                 return now - start
             self.feed.run_until(now + 0.25, events, self.troubles)
         return None
@@ -52,7 +58,7 @@ def scene(scene_of):
 def test_a_switch_that_is_off_or_shut_pages_nobody_even_once_it_is_back(scene, events):
     stop = Stop(scene, events)
     assert stop.paged_after(events, 100) is None
-    assert stop.paged_after([], 20) is None and stop.paged_after([], 35, forwards=True) is None
+    assert stop.paged_after([], 20) is None and stop.paged_after([], 35, lambda s: s + 0.25) is None
     scene.alert(TOR, "resolved")
     assert stop.paged_after([], 1) is None
 
@@ -118,7 +124,61 @@ def test_a_switch_that_answers_before_its_links_are_back_has_time_to_start(scene
 
 def test_a_switch_that_comes_back_and_forwards_nothing_pages(scene):
     stop = Stop(scene, OFF)
-    assert stop.paged_after(OFF, 10) is None and stop.paged_after(DEAD, 31) and len(stop.causes) == 3
+    assert stop.paged_after(OFF, 10) is None and stop.paged_after(DEAD, 31) and stop.causes == ["fault", "link"]
+
+
+@pytest.mark.parametrize(
+    "clean_s",
+    [lambda s: 0.1 + s % 2.5, lambda _: 0.4, lambda s: max(0, (s + 8) % 12 - 3) * ((s + 8) % 12 < 7)],
+    ids=["seems clean between its losses", "seems clean and is not probed", "forwards 4 s in 12"],
+)
+def test_a_switch_that_comes_back_is_held_only_while_it_forwards_without_a_break(scene, clean_s):
+    stop = Stop(scene, OFF)
+    assert stop.paged_after(OFF, 10) is None
+    assert 29 < stop.paged_after(DEAD, 100, clean_s) < 36
+
+
+def test_a_switch_that_comes_back_while_nothing_shows_whether_it_forwards_pages_with_every_cause(scene):
+    stop = Stop(scene, OFF)
+    assert stop.paged_after(OFF, 10) is None and stop.paged_after([], 31, lambda _: None) and len(stop.causes) == 3
+
+
+def test_uplinks_that_are_shut_in_turn_page_nobody(scene):
+    assert Stop(scene, SHUT, before=SHUT[:1]).paged_after(SHUT, 60) is None
+
+
+def test_a_dead_switch_pages_though_one_uplink_was_shut_and_the_other_neighbour_lies(scene):
+    stop = Stop(scene, SHUT[:1] + DEAD, before=SHUT[:1])
+    stop.troubles = [Trouble(kind="all_down", switch=TOPS[1])]
+    assert stop.paged_after(SHUT[:1] + DEAD, 5) <= 3 and len(stop.causes) == 3
+
+
+def test_a_switch_that_is_off_pages_nobody_though_its_alert_comes_late(scene):
+    assert Stop(scene, OFF, alerted_s=14).paged_after(OFF, 60) is None
+
+
+@pytest.mark.parametrize(("members", "state"), [("up", None), ("down", "off"), (None, None)])
+def test_a_port_channel_that_lacp_takes_down_does_not_show_that_the_neighbour_is_off(members, state):
+    far, cables = {top: [(top, "PortChannel1")] for top in TOPS}, ("Ethernet1", "Ethernet2") if members else ()
+    ports = {(top, "PortChannel1"): PortView("down", 101, 104, members=cables) for top in TOPS}
+    member = PortView(members, 101, 104, is_distributing=False)
+    ports |= {(top, name): member for top in TOPS for name in cables}
+    assert Surroundings(TOR, far, {}).state(Views(ports), 99.5, 101, SETTINGS, 104) == state
+
+
+def test_an_alert_is_let_go_by_the_clock_though_no_notifier_asks_and_a_later_restart_does_not_hold_it(
+    scene, monkeypatch
+):
+    stop = Stop(scene, DEAD)
+    monkeypatch.setattr(watch, "Feed", lambda _: SimpleNamespace(read=stop.feed.read, follow=lambda _: None))
+    monkeypatch.setattr(watch, "time", SimpleNamespace(monotonic=lambda: stop.feed.now, time=lambda: stop.feed.now))
+    node = watch.SwitchWatch(SETTINGS, scene.fabric)
+    node.power = stop.power
+    for events in [DEAD] * 60 + [OFF] * 40:
+        node.review_power(scene.alerts, scene.wiring, scene.picture)
+        stop.feed.run_until(stop.feed.now + 0.25, events)
+    scene.alert(TOR, "resolved")
+    assert not node.holds(scene.alerts.last[TOR], scene.picture)
 
 
 def test_a_switch_that_is_off_pages_once_the_feed_has_stopped(scene):

@@ -6,10 +6,15 @@ import asyncio
 import httptools
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
+from hopsight.cluster import stand_in
+from hopsight.notify import relay
+
 MOST_REQUEST_BYTES = 64 << 10  # with its body and its trailers. The longest note takes 24,000 as JSON
 MOST_TOPOLOGY_BYTES = 256 << 20  # chosen: a million NICs. A caller who may not apply one is hung up on before its body
+MOST_CLUSTER_BYTES = 16 << 20  # chosen: for another node. A stranger's body is dropped as it comes, unread
 MOST_PIPELINED = 16
 ARRIVAL_S = 10.0  # for a whole request, from its first byte; or for the first one, from the connection
+CLUSTER_FOLDERS = relay.FOLDER.encode(), stand_in.FOLDER.encode()
 
 
 class _Parser(httptools.HttpRequestParser):
@@ -32,6 +37,7 @@ class _Parser(httptools.HttpRequestParser):
 
 class BoundedProtocol(HttpToolsProtocol):
     _request_bytes = 0  # of the request that is arriving
+    _most_bytes = MOST_REQUEST_BYTES  # for that request
     _is_long = False  # that request puts a topology or a label, so it may take long while it keeps coming
     _deadline: asyncio.TimerHandle | None = None
 
@@ -54,7 +60,7 @@ class BoundedProtocol(HttpToolsProtocol):
         self._start_waiting()
         self._request_bytes += len(data)
         super().data_received(data)
-        if self._request_bytes > (MOST_TOPOLOGY_BYTES if self._is_long else MOST_REQUEST_BYTES):
+        if self._request_bytes > self._most_bytes:
             self.transport.abort()
 
     def on_headers_complete(self) -> None:
@@ -68,12 +74,15 @@ class BoundedProtocol(HttpToolsProtocol):
         else:
             lists_hosts = self.url.partition(b"?")[0] == b"/topology" or self.url.startswith(b"/labels/")
             self._is_long = method == b"PUT" and lists_hosts and not self.pipeline
+            is_of_cluster = method == b"POST" and self.url.startswith(CLUSTER_FOLDERS) and not self.pipeline
+            if self._is_long or is_of_cluster:
+                self._most_bytes = MOST_TOPOLOGY_BYTES if self._is_long else MOST_CLUSTER_BYTES
             super().on_headers_complete()
 
     def on_message_complete(self) -> None:
         if self._parser.head_without_offer:
             return
-        self._request_bytes, self._is_long = 0, False
+        self._request_bytes, self._most_bytes, self._is_long = 0, MOST_REQUEST_BYTES, False
         # Uvicorn times an idle connection from the end of an answer, and stops if more of the request comes after it.
         if self.cycle and not self.cycle.response_complete:
             self._stop_waiting()

@@ -58,6 +58,10 @@ class AlertReader:
             return None
         return known.followed_by(events[1:])
 
+    def last_seqs(self) -> dict[str, int]:
+        """The `seq` of each switch's last event, however old."""
+        return {switch: event.seq for switch, event in self._ledger.latest_alerts().items()}
+
     def open_at(self, position: int) -> AlertState:
         return self._summaries_in(self._ledger.rollbacks.check()).open_at(position)
 

@@ -9,13 +9,14 @@ import math
 import secrets
 import threading
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from hopsight.base.repairs import Label, LabelChange, LabelHistory, LabelImport
 from hopsight.ledger import ages, codec, keys
 from hopsight.ledger.archive.index import as_read
 from hopsight.ledger.etcd.calls import (
+    MAX_TXN_OPS,
     Etcd,
     Message,
     delete,
@@ -68,9 +69,9 @@ class LabelStore:
 
     def read(self) -> dict[str, Label]:
         """The same object for as long as nothing changes. Only the records that have changed are fetched."""
-        if keys.value_held(*self._etcd.read(get(keys.LABELS_CHANGED))) != self._stamp:
+        if (stamp := keys.value_held(*self._etcd.read(get(keys.LABELS_CHANGED)))) != self._stamp:
             with self._lock:
-                while not self._catch_up():
+                while stamp != self._stamp and not self._catch_up():
                     pass
         return self.known
 
@@ -85,14 +86,24 @@ class LabelStore:
         before = self._records if keys.value_held(generation) == self._generation else {}
         records = {version: before[version] for version in wanted if version in before}
         missing = [key for key, revision in wanted if (key, revision) not in before]
-        for start in range(0, len(missing), READ_AT_ONCE):
-            for stored in self._etcd.read(*map(get, missing[start : start + READ_AT_ONCE])):
-                records |= {(each.key, each.mod_revision): codec.decode_model(Label, each.value) for each in stored}
-        self._records, self._generation = records, keys.value_held(generation)
+        try:
+            for each in self._fetched(missing):
+                records[each.key, each.mod_revision] = codec.decode_model(Label, each.value)
+        finally:  # so a read that fails need not begin again
+            self._records, self._generation = records, keys.value_held(generation)
         if is_whole := all(version in records for version in wanted):
             self.known = {label.name: label for label in records.values() if label.hosts}
             self._stamp = keys.value_held(stamp)
         return is_whole
+
+    def _fetched(self, wanted: list[bytes]) -> Iterator[Message]:
+        """Those records. Their sizes are not known, so more are asked for at once while they prove to be small."""
+        start, at_once = 0, READ_AT_ONCE
+        while some := wanted[start : start + at_once]:
+            stored = [each for own in self._etcd.read(*map(get, some)) for each in own]
+            yield from stored
+            are_small = sum(len(each.value) for each in stored) < MOST_BYTES
+            start, at_once = start + at_once, min(2 * at_once, MAX_TXN_OPS) if are_small else READ_AT_ONCE
 
     def write(self, label: Label, since: int) -> bool:
         """Writes a label; False if it was given other hosts after the revision `since`. That stands, since this request

@@ -11,11 +11,12 @@ from typing import Literal, NamedTuple
 from hopsight.base.gnmi_settings import Gnmi
 from hopsight.base.records import AlertEvent, Cause, Either
 from hopsight.ledger.alerts.state import Alert
-from hopsight.repair.gnmi.views import SOURCE, Port, Views
+from hopsight.repair.gnmi.views import SOURCE, UNKNOWN, Port, PortView, Views
 from hopsight.repair.happenings import OUT_OF_SIGHT
 from hopsight.repair.wiring import Wiring
 from hopsight.status.coverage import Picture
 from hopsight.status.wording import listed
+from hopsight.topology.names import PORT_NAME
 
 WITNESSES = 2
 ONSET_S = 10.0  # given: a page comes within so long of what it tells of
@@ -23,11 +24,12 @@ WAIT_S = 3.0  # derived: for a sign of life from each neighbour; such a page com
 LATE_SAMPLE_S = 0.75  # chosen: a sign of life that is later than this is missing
 BOOT_S = 15.0  # chosen: no switch that was off answers gNMI again so soon
 RETURN_S = 30.0  # chosen: from when it answers again or its links come up, for a switch to finish starting and forward
+FORWARDS_S = 5.0  # measured: a switch that passes nothing can seem clean for up to 2.6 s, between its losses
 RESOLVED_IN_S = 60.0  # given: an alert that outlasts its loss by more is not known to be over
 VERDICT_S = 2.0  # chosen: a verdict that has not been renewed for so long is void
 FORGOTTEN_S = 3600.0
 
-State = Literal["down", "off", "shut", "cut", "on", "hung"]
+State = Literal["down", "off", "shut", "cut", "on", "hung", "back"]
 WORDS: dict[State, str] = {
     "down": "every link to {} is down",  # and nothing shows whether it is running
     "off": "every link to {} is down and it is silent, as when it is switched off, restarting or without power",
@@ -35,6 +37,7 @@ WORDS: dict[State, str] = {
     "cut": "{} is running, and every link to it is down though not shut: look at its cables",
     "on": "{} is not switched off: its links have stayed up",
     "hung": "{} is not switched off, since its links have stayed up, and it has stopped answering gNMI",
+    "back": "{} was switched off, and is no longer: its links are up again",
 }
 
 
@@ -44,12 +47,15 @@ def maybe_off(claim: AlertEvent) -> list[str]:
     return [switch for cause in causes if cause.kind == "switched_off" for switch in cause.switches]
 
 
-def is_forwarding(claim: AlertEvent, picture: Picture) -> bool:
-    """Whether probes get through its switches again. No trial follows a group, so there their copies must do."""
+def forwarding_s(claim: AlertEvent, picture: Picture) -> float | None:
+    """For how long probes have been getting through its switches again; None if that is not known. No trial follows a
+    group, so there their copies must do, and give only 0 or infinity."""
+    if picture.blind:
+        return None
     if not claim.is_of_group:
-        return not picture.blind and picture.clean_s.get(claim.switch, 0) > 0
+        return picture.clean_s.get(claim.switch)
     numbers = [picture.fabric.number[name] for name in maybe_off(claim) if name in picture.fabric.number]
-    return bool(numbers) and set(picture.own_reasons[numbers].tolist()).isdisjoint(OUT_OF_SIGHT)
+    return math.inf if numbers and set(picture.own_reasons[numbers].tolist()).isdisjoint(OUT_OF_SIGHT) else 0
 
 
 class Surroundings(NamedTuple):
@@ -74,7 +80,7 @@ class Surroundings(NamedTuple):
     def state(self, views: Views, heard_at: float, fired_at: float, settings: Gnmi, now: float) -> State | None:
         """The state of a switch that stopped shortly before `fired_at`. Its silence counts only if that began then, and
         if its links cannot be the reason."""
-        far, near = ({it: [*map(views.of, ports)] for it, ports in ends.items()} for ends in (self.far, self.near))
+        far, near = ({it: _cables(ports, views) for it, ports in ends.items()} for ends in (self.far, self.near))
         is_silent = settings.out_of_band and heard_at < now - settings.sample_s - LATE_SAMPLE_S
         steady = [
             any(it.link == "up" and it.since < fired_at - ONSET_S and it.as_of >= fired_at for it in own)
@@ -83,17 +89,42 @@ class Surroundings(NamedTuple):
         if sum(steady) >= WITNESSES:
             fell_silent = is_silent and fired_at - settings.sample_s - WAIT_S < heard_at < fired_at
             return "hung" if fell_silent else "on"
-        are_down = all(it.link in ("down", "shut") for own in far.values() for it in own)
-        if not are_down or sum(max(it.since for it in own) >= fired_at - ONSET_S for own in far.values()) < WITNESSES:
+        if not all(map(_are_down, far.values())):
+            return None
+        down_at = [max(it.since for it in own) for own in far.values()]
+        # An alert may come late. The links must then have gone down just as the switch fell silent.
+        fell_together = is_silent and sum(0 <= at - heard_at + 1 <= ONSET_S for at in down_at) >= WITNESSES
+        is_its_own_witness = bool(far) and heard_at >= fired_at and all(map(_are_down, near.values()))
+        if not (fell_together or is_its_own_witness or sum(at >= fired_at - ONSET_S for at in down_at) >= WITNESSES):
             return None
         if all(it.link == "shut" for own in far.values() for it in own):
             return "shut"
         if heard_at < fired_at:
-            return "off" if is_silent and heard_at > fired_at - ONSET_S else "down"
-        if any(it.link not in ("down", "shut") for own in near.values() for it in own):
+            return "off" if fell_together or (is_silent and heard_at > fired_at - ONSET_S) else "down"
+        if not all(map(_are_down, near.values())):
             return "down"
         is_shut = all(any(all(it.link == "shut" for it in end[peer]) for end in (far, near)) for peer in far)
         return "shut" if is_shut else "cut"
+
+    def are_links_up(self, views: Views) -> bool:
+        return sum(any(it.link == "up" for it in _cables(ports, views)) for ports in self.far.values()) >= WITNESSES
+
+
+def _cables(ports: list[Port], views: Views) -> list[PortView]:
+    """The cables at those ports. LACP takes a port channel down when its neighbour hangs, though every cable stays up.
+    So one that is down counts only by its members, and says nothing if those are not known."""
+    found = []
+    for switch, name in ports:
+        view = views.of((switch, name))
+        if view.link == "down" and not PORT_NAME.fullmatch(name):
+            found += [views.of((switch, member)) for member in view.members] or [UNKNOWN]
+        else:
+            found.append(view)
+    return found
+
+
+def _are_down(cables: list[PortView]) -> bool:
+    return all(it.link in ("down", "shut") for it in cables)
 
 
 class Verdict(NamedTuple):
@@ -123,7 +154,7 @@ class Verdict(NamedTuple):
             causes = [cut]
         elif states <= {"down", "off", "shut", "cut"}:
             causes = [off.model_copy(update={"text": f"{listed(names)} went off"}), cut]
-        elif states <= {"on", "hung"}:
+        elif states <= {"on", "hung", "back"}:
             causes = [cause for cause in claim.either.causes if cause.kind != "switched_off"]
             causes = causes[:1] if states == {"hung"} and not claim.is_of_group else causes
         else:
@@ -143,7 +174,9 @@ class _Case:
     verdict: Verdict = NO_VERDICT
     off_at: float = -math.inf  # when it was last seen to be off
     known_at: float = -math.inf  # when every neighbour's state was last fresh
-    forwarded_at: float = -math.inf
+    forwards_s: float = 0.0  # as last known
+    forwarded_at: float = -math.inf  # when that last grew
+    failed_at: float = -math.inf  # when it was last 0, or had fallen
     heard_at: dict[str, float] = field(default_factory=dict)  # of each switch; a new collector would not know
     is_released: bool = False
 
@@ -170,6 +203,8 @@ class PowerHolds:
                 unheard_at = case.fired_at - WAIT_S if case.fired_at < self._started_at else -math.inf
                 heard[name] = max(heard.get(name, unheard_at), views.heard_at.get(name, -math.inf))
             states = {it.switch: it.state(views, heard[it.switch], case.fired_at, self._settings, now) for it in around}
+            if case.failed_at > case.off_at + RETURN_S - FORWARDS_S > -math.inf:  # it is back, and does not forward
+                states |= {it.switch: "back" for it in around if not states[it.switch] and it.are_links_up(views)}
             was_silent, case.verdict = "off" in case.verdict.states.values(), Verdict(states, now)
             if all(views.of(port).link for each in around for ports in each.far.values() for port in ports):
                 case.known_at = now
@@ -183,14 +218,24 @@ class PowerHolds:
         is_current = case and now - case.verdict.at < VERDICT_S and [*case.verdict.states] == maybe_off(alert.claim)
         return case.verdict if case and is_current else NO_VERDICT
 
-    def holds(self, alert: Alert, forwards: bool, now: float, wall_now: float) -> bool:
+    def holds(self, alert: Alert, forwards_s: float | None, now: float, wall_now: float) -> bool:
+        """`forwards_s` is the answer of `forwarding_s`."""
         if not maybe_off(alert.claim):
             return False
         with self._lock:
             case = self._case(alert, now, wall_now)
-            case.forwarded_at = now if forwards else case.forwarded_at
+            if forwards_s is not None:
+                case.failed_at = now if not forwards_s or forwards_s < case.forwards_s else case.failed_at
+                case.forwarded_at = now if forwards_s > case.forwards_s or forwards_s == math.inf else case.forwarded_at
+                case.forwards_s = forwards_s
             case.is_released = case.is_released or not self._lasts(case, alert, now)
             return not case.is_released
+
+    def awaits_verdict(self, now: float) -> bool:
+        """Whether a page is in its first seconds, in which it may be let go at any moment."""
+        with self._lock:
+            cases = (case for case in self._cases.values() if case.off_at == -math.inf)
+            return any(not case.is_released and now < case.wait_until for case in cases)
 
     def is_holding(self, now: float) -> bool:
         with self._lock:
@@ -201,7 +246,10 @@ class PowerHolds:
             return case.off_at > -math.inf
         if now - case.off_at < RETURN_S and now - case.known_at < ONSET_S:
             return True
-        if now - case.off_at < RETURN_S + RESOLVED_IN_S and now - case.forwarded_at < ONSET_S:
+        # It must be forwarding by the end of that time, and go on without a break until its alert resolves.
+        unseen_s = ONSET_S if case.forwards_s >= FORWARDS_S else VERDICT_S
+        is_forwarding = case.forwards_s and now - case.forwarded_at < unseen_s
+        if is_forwarding and case.failed_at < case.off_at + RETURN_S and now - case.off_at < RETURN_S + RESOLVED_IN_S:
             return True
         states = set(self.verdict(alert, now).states.values())
         return now < case.wait_until and states not in ({"cut"}, {"hung" if self._settings.out_of_band else "on"})

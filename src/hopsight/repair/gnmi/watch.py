@@ -9,7 +9,7 @@ from hopsight.base.records import AlertEvent
 from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.repair.gnmi import report
 from hopsight.repair.gnmi.feed import Feed, Health
-from hopsight.repair.gnmi.power import PowerHolds, is_forwarding, maybe_off
+from hopsight.repair.gnmi.power import PowerHolds, forwarding_s, maybe_off
 from hopsight.repair.schema import CounterReport
 from hopsight.repair.wiring import Place, Wiring
 from hopsight.status.coverage import Picture
@@ -43,10 +43,14 @@ class SwitchWatch:
         (followed, switches, why), is_settled = self.health, time.monotonic() > self._settled_at
         return f"gNMI follows {followed:,} of {switches:,} switches; {why}" if why and is_settled else None
 
-    def review_power(self, alerts: AlertState, wiring: Wiring) -> None:
+    def review_power(self, alerts: AlertState, wiring: Wiring, picture: Picture) -> None:
+        """Judges the alerts whose switches may be off, and ends the holds that are due to, whether or not any
+        Alertmanager can be reached."""
         if own := [alert for alert in map(alerts.last.__getitem__, alerts.open) if maybe_off(alert.claim)]:
             views = self.feed.read(self.power.ports(own, wiring))
             self.power.review(own, wiring, views, time.monotonic(), time.time())
+            for alert in own:
+                self.holds(alert, picture)
 
     def read_ahead(self, alerts: AlertState, wiring: Wiring) -> None:
         """Reads the counters of the worst alerts' ports. A rate takes two samples, so the counters are read before
@@ -61,7 +65,7 @@ class SwitchWatch:
 
     def holds(self, alert: Alert, picture: Picture) -> bool:
         """Whether the alert's switches are off, or may be about to be shown so."""
-        return self.power.holds(alert, is_forwarding(alert.claim, picture), time.monotonic(), time.time())
+        return self.power.holds(alert, forwarding_s(alert.claim, picture), time.monotonic(), time.time())
 
     def for_page(self, alert: Alert) -> tuple[AlertEvent, list[str]]:
         """An alert's claim with the causes that are left, and what the counters last said."""
