@@ -61,6 +61,7 @@ class Bench:
         """Unless it is `searching`, every switch's probes are counted from the start, and no trial ever opens."""
         self.site, self.now, self._random = _site(**shape), 100.0, np.random.default_rng(seed)
         self.watch, self._summarizer, self._next_id = Watch(self.site, self.now), Summarizer(self.site), 0
+        self.of_one_family = self._summarizer.of_one_family
         self.evidence, self.number = self.watch.evidence, self.site.fabric.number
         self.drops: list[Drop] = []
         self.missing: dict[str, float] = {}  # the share of each switch's copies that never arrive
@@ -125,6 +126,7 @@ class Bench:
             Plan(0, Plan.of(0, rows).segments, round(ROUND_S / STEP_S)),
             np.concatenate(traces).view(TRACE),
         )
+        plan.segments["dscp"] = self.site.dscps[kind.get("traffic", 0)][1]
         unanswered = messages.OVERDUE if self.waits_s else messages.LOST
         states = np.where(np.concatenate(lost), unanswered, self.answered).astype(np.uint8)
         heard = messages.Heard(self._next_id, states, ROUND_S + self.waits_s, False)

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.analyzer.families import new_spells, note_run
 from hopsight.analyzer.join import is_planned
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import (
@@ -22,7 +23,7 @@ from hopsight.cluster.messages import (
     cell_of,
     crossing_key,
 )
-from hopsight.plan.rounds import BASELINE, RUN
+from hopsight.plan.rounds import BASELINE, RUN, is_over_ipv6
 from hopsight.plan.site import Site
 from hopsight.topology.fabric import mirrors_egress
 from hopsight.topology.graph import NONE, UPPER, Graph, port_towards
@@ -41,6 +42,7 @@ class Tallies(NamedTuple):
     touched: np.ndarray  # how many of them are not 0, and which
     planned_at: np.ndarray  # for each node, when the last probe was sent that was planned to pass it, and did
     cut_at: np.ndarray  # and the last other run whose first copies came, but not its last
+    by_family: np.ndarray  # see families.py
 
     @classmethod
     def of(cls, site: Site) -> "Tallies":
@@ -48,7 +50,9 @@ class Tallies(NamedTuple):
         keys = site.nodes * TALLIES + ports + crossing_key(2 * (ports + site.nodes), 0, 0, site.classes)
         counts, touched = np.zeros((keys, 2), np.float32), np.zeros(keys + 2, np.int32)
         planned_at, cut_at = np.full((2, site.nodes), -np.inf)
-        return cls(site.graph, site.fabric.egress, site.classes, counts, touched, planned_at, cut_at)
+        return cls(
+            site.graph, site.fabric.egress, site.classes, counts, touched, planned_at, cut_at, new_spells(site.fabric)
+        )
 
     def take(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """The `crossings`, `looped` and `tallies` of messages.Evidence. All counts are 0 afterwards."""
@@ -162,6 +166,8 @@ def tally_copies(tallies, row, trace, seen, passed, sprayed, sent_at):
             in_a_row = min(in_a_row, missed)
         elif due:
             tallies.planned_at[switch] = max(tallies.planned_at[switch], sent_at)
+            if len(tallies.by_family) and not point & 1 and not size:  # large copies may be too long to arrive
+                note_run(tallies.by_family, switch, signed(is_over_ipv6(row)), missed < due)
         tally(tallies, switch, size + DUE, due)
         tally(tallies, switch, size + MISSED, missed)
         tally(tallies, switch, size + ENDINGS, int(due > 1))

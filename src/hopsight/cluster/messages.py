@@ -197,6 +197,7 @@ class MirrorHealth(NamedTuple):
     counters: dict[str, float]
     unnumbered: np.ndarray = np.zeros(0, np.uint32)  # see analyzer/numbering.py
     held_up: np.ndarray = np.zeros(0, np.uint32)  # if it was behind or overflowed: its capture's switches, by address
+    of_one_family: np.ndarray = np.zeros(0, np.uint32)  # by address too: see analyzer/families.py
 
 
 class UpperCounts(NamedTuple):

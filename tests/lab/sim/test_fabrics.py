@@ -154,3 +154,10 @@ def test_a_link_between_buildings_is_paged_beside_another_fault_of_its_near_end(
     record = run(wiring_of("two-buildings"), 26, {"at": 0, "kind": "loss", "switch": "a-spine1"} | first, second)
     assert record.firing[0].seen_at < 16
     assert any(it.severity == "critical" and "b-spine1" in (it.switch, it.peer) for it in record.claims)
+
+
+def test_a_pause_on_a_link_between_buildings_is_named() -> None:
+    storm = {"at": 1, "kind": "pfc_storm", "hold_ms": 30, "hops": 0} | LINK
+    fields = {"seed": 1, "duration": 14, "fabric": {"wiring": wiring_of("two-buildings")}, "events": [storm]}
+    simulation = Simulation(Scenario.model_validate(fields | {"classes": ["default", "storage"], "lossless": True}))
+    assert any(reading.pauses for reading in simulation.run(until=14).coverage), "no pause was named"

@@ -37,6 +37,9 @@ class MirrorHealth:
         elif analyzer in self._swamped_until:
             self._swamped_until[analyzer] = min(self._swamped_until[analyzer], now + SILENT_S)
         self._overflows[analyzer] = overflows
+        if len(health.of_one_family):
+            switches = np.flatnonzero(np.isin(self._evidence.site.fabric.address, health.of_one_family))
+            self._held_until[switches] = now + SILENT_S
 
     def swamped(self, now: float) -> np.ndarray:
         """The switches whose capture is behind or overflowing; and all of them, unless such captures are few."""
