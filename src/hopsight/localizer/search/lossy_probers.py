@@ -6,7 +6,7 @@ Unmarked probes cannot show a rack's 0.1% on top of its prober's 0.2%, and marke
 import numpy as np
 
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.search.screen import MOST_TOR_NOISE
+from hopsight.localizer.search.screen import LOUDER, MOST_TOR_NOISE
 from hopsight.topology.domains import domains_of
 from hopsight.topology.reach import reach_of
 
@@ -15,7 +15,8 @@ def to_stand_down(evidence: Evidence, now: float) -> list[str]:
     """The lossy probers, if as many of their domain are sound and reach all its switches. Their cell decides."""
     site, baselines = evidence.site, evidence.baselines
     rates = evidence.known.faults["rate"][len(site.fabric) :].tolist()
-    lossy = [name for name, rate in zip(site.fabric.prober_names, rates, strict=True) if rate > MOST_TOR_NOISE]
+    most = MOST_TOR_NOISE * evidence.sought[LOUDER]
+    lossy = [name for name, rate in zip(site.fabric.prober_names, rates, strict=True) if rate > most]
     if not (lossy and site.scope.owned[len(site.fabric)]):
         return []
     sound, found = {name for name, told in baselines.fresh(now).items() if not told.deaf}.difference(lossy), list[str]()
