@@ -203,6 +203,21 @@ def test_a_hostfile_from_windows_or_for_mpich_reads_as_a_clean_one_from_a_pipe_t
     assert hosts_given(None, Path("-")) == ["gpu1", "gpu2"]
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "gpu1 slots=8 port=2222\ngpu2 cpu=4 max-slots=8 username=ada",
+        "gpu1:8 ifhn=gpu1-ib\ngpu2:8 binding=rr user=ada",
+        "gpu1 8 all.q@gpu1 UNDEFINED\ngpu2 8 all.q@gpu2 0,0:0,1",
+        "gpu1 8 gpu2 8",
+    ],
+    ids=["Open MPI", "MPICH", "Grid Engine", "LSF"],
+)
+def test_a_hostfiles_other_words_are_no_hosts(tmp_path, text):
+    (file := tmp_path / "hosts").write_text(f"{text}\nuser=ada job=7\n101 102")
+    assert hosts_given(None, file) == ["gpu1", "gpu2", "user=ada", "job=7", "101", "102"]
+
+
 def test_each_port_that_an_alert_named_keeps_its_own_time_in_the_past(scene):
     recorder = Recorder(store := Store())
     for number, state in enumerate(("firing", "updated", "updated")):

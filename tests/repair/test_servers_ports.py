@@ -89,9 +89,9 @@ def test_a_chips_alert_affects_only_the_servers_whose_traffic_can_cross_it(scene
 
 
 def test_nothing_reassures_about_a_server_that_is_seen_under_another_tor(scene):
-    assert (drain_verdict(scene, "empty"), verdict_with_no_loss(scene, "tor:web")) == ("safe", "passed")
-    scene.notice("host_moved", "empty", "web")
-    assert (drain_verdict(scene, "empty"), verdict_with_no_loss(scene, "tor:web")) == ("unknown", "unknown")
+    assert (drain_verdict(scene, "tor:Ethernet1"), verdict_with_no_loss(scene, "other:db")) == ("safe", "passed")
+    scene.notice("host_moved", "tor", "db")
+    assert (drain_verdict(scene, "tor:Ethernet1"), verdict_with_no_loss(scene, "other:db")) == ("unknown", "unknown")
 
 
 def test_a_page_stays_held_back_once_its_link_has_left_the_topology(scene):

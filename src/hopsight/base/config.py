@@ -353,6 +353,7 @@ class PortQueries(Strict):
     link_down: str = f'{_OPENCONFIG}_oper_status{{$ports,oper_status!="UP",oper_status!=""}}'
     link_up: str = f'{_OPENCONFIG}_oper_status{{$ports,oper_status="UP"}}'
     shut: str = f'{_OPENCONFIG}_admin_status{{$ports,admin_status="DOWN"}}'
+    received: str = f"{_OPENCONFIG}_counters_in_unicast_pkts{{$ports}}"  # a plain selector, which shows a live exporter
     discards: str = f"rate({_OPENCONFIG}_counters_out_discards{{$ports}}[2m])"
     fcs_errors: str = f"rate({_OPENCONFIG}_counters_in_fcs_errors{{$ports}}[2m])"
 

@@ -2,6 +2,7 @@
 
 import re
 import sys
+from itertools import pairwise
 from pathlib import Path
 from typing import Annotated
 
@@ -19,22 +20,37 @@ HostsFile = Annotated[
 ]
 Since = Annotated[str, typer.Option(help="An age such as 2h, or a local time such as 2031-05-17T03:00.")]
 Until = Annotated[str, typer.Option(help="Likewise; now by default.")]
+HOST_OPTION = re.compile(
+    r"((max[-_])?(slots|count|cpu)([-_]max)?|port|user([-_]?name)?|ifhn|binding|sockets|cores|boards)="
+)
 
 
 def hosts_given(hosts: list[str] | None, file: Path | None) -> list[str]:
-    """The hosts on the command line and in the file. A hostfile's comments and its counts of slots are skipped."""
+    """The hosts on the command line and in the file. A hostfile's comments and the options of its hosts are skipped."""
     if str(file) == "-":
         text = sys.stdin.buffer.read().decode("utf-8-sig", "surrogateescape")
     else:
         text = read_text(file) if file else ""
-    words = (word for line in text.splitlines() for word in line.partition("#")[0].split())
+    words = (word for line in text.splitlines() for word in _hosts_in(line.partition("#")[0].split()))
     words = (re.sub(r"^([^:]+):[0-9]+$", r"\1", word) for word in words)  # an IPv6 address has more colons
-    given = [*(hosts or ()), *(word for word in words if not word.startswith(("slots=", "max_slots=", "max-slots=")))]
+    given = [*(hosts or ()), *words]
     if not given:
         raise BadInput(f"{file}: names no host" if file else "give some hosts, or a file of them with --hosts")
     if odd := [name for name in given if not all(word.isprintable() for word in name.split())]:
         raise BadInput(f"{odd[0]!a}: is not a host's name")
     return given
+
+
+def _hosts_in(words: list[str]) -> list[str]:
+    """The hosts on one line of a hostfile. Open MPI and MPICH put options after a host. LSF puts a count after each,
+    and Grid Engine a count, a queue and a binding."""
+    if words[2:] and words[1].isdecimal() and "@" in words[2]:
+        return words[:1]
+    return words[:1] + [
+        word
+        for before, word in pairwise(words)
+        if not (HOST_OPTION.match(word) or (word.isdecimal() and not before.isdecimal()))
+    ]
 
 
 def _times(*texts: str) -> list[str]:

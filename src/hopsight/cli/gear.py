@@ -1,6 +1,7 @@
 """Commands for fitting hopsight to a real network. None of them needs a running cluster."""
 
 import sys
+from itertools import compress
 from pathlib import Path
 from typing import Annotated
 
@@ -34,6 +35,7 @@ def check(
     """Validate a topology, and with --config that the two suit each other. Lists every mistake, and then exits 2."""
     from hopsight.plan.classes import unprobed_families
     from hopsight.prober.small_racks import caveat, small_racks
+    from hopsight.repair.wiring import Wiring
     from hopsight.topology.check import check_files
     from hopsight.topology.load import fabric_of
     from hopsight.topology.outline import Outline
@@ -62,6 +64,8 @@ def check(
         print(f"  without a mirror session, and so unobserved: {', '.join(outline.unmirrored)}")
     if tors := outline.tors_without_egress_mirror:
         print(f"  ToRs without egress copies, whose loss towards hosts cannot be told from the hosts' own: {tors}")
+    if dead_ends := [*compress(fabric.names, Wiring(fabric).is_dead_end)]:
+        print(f"  with no host below, so not paged if they die, and never `safe` to drain: {some(dead_ends)}")
     if not outline.is_top_known:
         print("  not known: whether the probers' switches are racks or borders, so some alerts count no servers.")
         print("    Give every switch a `tier` and a `pod`.")

@@ -3,10 +3,11 @@
 from collections.abc import Iterable, Iterator
 
 from hopsight.base.records import AlertEvent
-from hopsight.base.repairs import Work
+from hopsight.base.repairs import Pause, Work
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.repair.happenings import HEALTHY_ON_LINKS, faulty_places, switches_in_place_of_links
 from hopsight.repair.parts import Parts, shared_parts
+from hopsight.repair.patterns import split_term
 from hopsight.repair.wiring import Place, Wiring
 from hopsight.status.coverage import Picture
 
@@ -15,17 +16,26 @@ PORTS = {"last_hop_loss": "faulty", "host_port_silent": "down", "hosts_off": "do
 UNPLACED_LOSS = "ambiguous_loss", "unobserved_loss"
 
 
-def absences(parts: Parts, works: Iterable[Work]) -> dict[Place, str]:
+def absences(parts: Parts, works: Iterable[Work], pauses: Iterable[Pause] = ()) -> dict[Place, str]:
     """The parts that carry no traffic or should not, each with the gravest of its reasons: faulty, maintenance, down or
     shut."""
     notices = (notice for notice in parts.picture.notices if notice.kind in PORTS)
     found = {Place(notice.switch, host): PORTS[notice.kind] for notice in notices for host in notice.ports.values()}
     claims = [alert.claim for alert in parts.alerts.worst_first()]
     found |= {place: "faulty" for claim in claims for place in _broken(claim, parts.wiring) if place not in found}
+    found |= {place: "faulty" for place in _paused(pauses, parts.wiring) if place not in found}
     found |= {Place(work.switch, work.peer): "maintenance" for work in works}
-    return (
-        found | dict.fromkeys(sorted(parts.dead, key=str), "down") | dict.fromkeys(sorted(parts.shut, key=str), "shut")
-    )
+    found |= dict.fromkeys(sorted(parts.dead | parts.stopped, key=str), "down")
+    return found | dict.fromkeys(sorted(parts.shut, key=str), "shut")
+
+
+def _paused(pauses: Iterable[Pause], wiring: Wiring) -> Iterator[Place]:
+    """The links and ports at which a pause begins, or may. Like a congested one, such a part can take no more
+    traffic."""
+    for pause in pauses:
+        nics = wiring.nics_with(pause.switch, pause.address) if pause.address else []
+        yield from [*map(wiring.place_of_nic, nics)] or [wiring.place(pause.switch, pause.peer)]
+        yield from (wiring.place(*split_term(link, wiring.fabric.number)) for link in pause.or_at)
 
 
 def exposed_places(claim: AlertEvent, wiring: Wiring) -> list[Place]:

@@ -12,7 +12,7 @@ from hopsight.repair import host_notices
 from hopsight.repair.clocks import CLOCKS_DIFFER
 from hopsight.repair.happenings import is_in_service, within
 from hopsight.repair.labels import NO_IPV6, Labels, Selection
-from hopsight.repair.parts import SHUT
+from hopsight.repair.parts import SHUT, shows_routing_round
 from hopsight.repair.paths import Paths
 from hopsight.repair.pauses import PAUSE
 from hopsight.repair.recorder import Seen
@@ -47,7 +47,7 @@ _WHY[int(LINK_UNSEEN)] = (
     "link_unseen",
     "no traffic was seen on one of its uplinks or side links, which may have been shut or dead",
 )
-_WHY[int(REWIRED)] = "rewired", "the topology then lacked it, or gave it other uplinks or hosts"
+_WHY[int(REWIRED)] = "rewired", "the topology then lacked it, or gave it other links or hosts"
 
 
 def at_present(
@@ -65,7 +65,8 @@ def answer(
     """The report for those hosts. Without a `span`, `seen` is of the present."""
     fabric, found = paths.wiring.fabric, sorted(seen.happenings.values(), key=_urgency)
     found = [*filter(paths.meets, (within(each, *span) for each in found))] if span else found
-    crossed, (nics, port_floor) = seen.switches[paths.is_crossed], _nics(paths, seen, found)
+    is_crossed = paths.is_crossed | (paths.is_beside & (seen.switches["reasons"] & REWIRED != 0))
+    crossed, (nics, port_floor) = seen.switches[is_crossed], _nics(paths, seen, found)
     unrecorded_s = max(0.0, span[1] - span[0] - seconds_within(seen.recorded, *span)) if span else 0.0
     unrecorded_s *= unrecorded_s > UNRECORDED_S or not seen.recorded
     is_whole, unprobed = not (crossed["gaps"].any() or unrecorded_s or is_stale), _doubts_about_ways(paths)
@@ -86,7 +87,7 @@ def answer(
         worst_nics=[nic.model_copy(update={"floor": 1}) for nic in nics] if unrecorded_s else nics,
         floor=float(f"{crossed['floor'].max():.3g}") if is_whole and not unprobed else 1,
         port_floor=1 if unrecorded_s else port_floor,
-        gaps=_gaps(fabric.names, seen.switches["reasons"] * (paths.is_crossed & (seen.switches["gaps"] != 0))),
+        gaps=_gaps(fabric.names, seen.switches["reasons"] * (is_crossed & (seen.switches["gaps"] != 0))),
         gaps_s=round(seconds_within(seen.with_gaps, *span), 1) if span else 0,
         unrecorded_s=round(unrecorded_s, 2),
         untested=[*["their traffic with any other host"] * (len(chosen.hosts) > 1), *UNTESTED, *seen.untested],
@@ -123,17 +124,17 @@ def _doubts_about_links(paths: Paths, seen: Seen, found: list[Happening]) -> lis
     """Sentences on the links of these paths that are not shown to be sound. A switch is healthy by the mean over the
     links that work, which says nothing of the others."""
     wiring, doubts = paths.wiring, []
-    shut = [wiring.place(*happening.places[0][:2]) for happening in found if happening.kind in SHUT]
-    if pair := paths.parted_by(shut):
+    stopped = [(wiring.place(*each.places[0][:2]), each.kind) for each in found if each.kind in SHUT]
+    if pair := paths.parted_by(place for place, _ in stopped):
         doubts.append("Each of the shortest paths between {} and {} has or had a shut link.".format(*pair))
-    if unsure := [str(place) for place in dict.fromkeys(shut) if place in wiring.side_places]:
+    if unsure := [*dict.fromkeys(str(it) for it, kind in stopped if not shows_routing_round(wiring, it, kind))]:
         doubts.append(f"{listed(unsure)} passed no probe, and may be dead: nothing shows that their traffic avoids it.")
     if parts := seen.parts:
         links = np.flatnonzero(paths.has_link & ~(parts.carrying() | parts.is_out)[parts.links])
         if unseen := [str(wiring.place_of_link(link)) for link in links.tolist()]:
             doubts.append(f"No traffic is seen on {listed(unseen)}, which may be shut or dead.")
         sideways = (wiring.side_places[at] for at in paths.side_links[~parts.sound_side_links()[paths.side_links]])
-        if unseen := [str(place) for place in sideways if place not in parts.shut]:
+        if unseen := [str(place) for place in sideways if place not in parts.stopped]:
             doubts.append(f"The loss on {listed(unseen)} is not measured.")
     return doubts
 

@@ -20,6 +20,7 @@ from hopsight.repair.side_drains import SideDrain
 from hopsight.repair.unprobed_drains import UnprobedDrain
 from hopsight.repair.wiring import Place, by_its_host
 from hopsight.status.wording import counted, listed, percent
+from hopsight.topology.addresses import FAMILIES, has_family
 from hopsight.topology.domains import domains_of
 from hopsight.topology.tiers import Tiers, tiers_of
 
@@ -123,7 +124,7 @@ class _Drain:
         self._is_unseen, self._seen = sound & ~seen, Remains(wiring, tiers, seen)
         self._tiers, self._is_seen = tiers, seen
         self._carrying = Remains(wiring, tiers, sound & parts.carrying(since))
-        self._is_rack = (wiring.has_hosts | fabric.is_empty_rack) & after[: len(fabric)]
+        self._is_rack = wiring.is_edge & after[: len(fabric)]
         is_touched = self._is_rack & (self._after.paths < self._before.paths)
         racks = np.flatnonzero(is_touched)
         self._racks = racks[np.argsort(self._sound.paths[racks] / self._whole.paths[racks], kind="stable")]
@@ -237,8 +238,8 @@ class _Drain:
         is_asked = ~self._without(np.ones_like(self._parts.is_out), self._asked)
         if not (self._reserved and (is_asked & self._parts.is_out).any()):
             return None
-        (before, after), has_hosts = self._as_reserved, self._wiring.has_hosts
-        racks, others = np.flatnonzero(has_hosts & (after.paths < before.paths)), np.flatnonzero(has_hosts)
+        (before, after), is_edge = self._as_reserved, self._wiring.is_edge
+        racks, others = np.flatnonzero(is_edge & (after.paths < before.paths)), np.flatnonzero(is_edge)
         if pair := after.detoured(before, racks, others):
             return "beside the other maintenance, {} and {} would keep no shortest way".format(
                 *self._parts_at(np.array(pair))
@@ -252,7 +253,7 @@ class _Drain:
             return None
         (before, after), whole = self._as_reserved, self._whole
         for what, names, matters in (
-            ("paths", self._fabric.names, self._wiring.has_hosts),
+            ("paths", self._fabric.names, self._wiring.is_edge),
             ("ports", self._wiring.hosts, True),
         ):
             of, had, kept = (getattr(each, what) for each in (whole, before, after))
@@ -269,10 +270,11 @@ class _Drain:
         with_hosts = {*self._fabric.with_unprobed_hosts, *self._fabric.upper_switches}
         if own := [place.switch for place in self._asked if not place.peer and place.switch in with_hosts]:
             return f"{listed(own)} has hosts on its own ports, which are not counted here"
-        is_unlisted = self._wiring.lists_no_servers & self._fabric.is_empty_rack
-        leaves = {self._fabric.names[switch] for switch in np.flatnonzero(is_unlisted).tolist()}
+        is_leaf = self._wiring.lists_no_servers.copy()  # a prober may hang from one
+        is_leaf[self._tiers.upper] = False
+        leaves = {self._fabric.names[switch] for switch in np.flatnonzero(self._wiring.is_dead_end | is_leaf).tolist()}
         if own := [place.switch for place in self._asked if not place.peer and place.switch in leaves]:
-            return f"the topology does not list the servers under {listed(own)}, so it may cut them off"
+            return f"the topology does not list the servers or routers behind {listed(own)}, so it may cut them off"
         touched = {
             *self._host_names(self._hosts),
             *(p.switch for p in self._asked if p.peer not in self._fabric.number),
@@ -287,6 +289,8 @@ class _Drain:
                 return f"no probe shows that the other leg of each bond is up, as of {by_its_host(leg).peer}"
         if lost := self._leaving_a_fabric():
             return "{} would have no port left in the fabric of {}, for which its others may not stand in".format(*lost)
+        if lost := self._leaving_a_family():
+            return "{} would keep no port that is seen to work and has an IPv{} address".format(*lost)
         if not self._parts.carrying(self._since).any():
             return "no link is seen to carry traffic, as just after a pause, or while analyzers await their upgrade"
         for switch in self._short_of_links(self._seen):
@@ -295,7 +299,8 @@ class _Drain:
             general = f"it relies on parts that are not seen to be healthy and to carry traffic: {listed(unseen)}"
             return general + self._but_for_racks_out_of_sight()
         least, most = self._cables
-        for cables, why in ((most, MEMBERS_DOWN.format(self._source)), (least, MEMBERS_UNSEEN)):
+        unseen_members = MEMBERS_UNSEEN + next((f". {it.lacks}" for it in self._members.values() if it.lacks), "")
+        for cables, why in ((most, MEMBERS_DOWN.format(self._source)), (least, unseen_members)):
             paths = self._seen.paths_over(cables)[self._racks]
             if len(racks := self._racks[paths < self._needed(self._racks)]):
                 return f"{listed(self._parts_at(racks[:MOST_NAMES]))} {why}"
@@ -324,12 +329,28 @@ class _Drain:
     def _leaving_a_fabric(self) -> tuple[str, str] | None:
         """A host that the drain touches, and the first prober of a domain in which it keeps no port that is seen."""
         fabric, hosts, domains = self._fabric, self._wiring.host_of_nic[self._nics], domains_of(self._fabric)
-        is_taken = (self._before.nics & ~(self._after.nics & (self._left.paths > 0)[fabric.nic_switch]))[self._nics]
         for domain in domains if len(domains) > 1 else ():
             is_own = domain.has_switch[fabric.nic_switch[self._nics]]
-            for host in np.setdiff1d(hosts[is_own & is_taken], hosts[is_own & self._seen.nics[self._nics]]).tolist():
+            for host in np.setdiff1d(hosts[is_own & self._is_taken], hosts[is_own & self._seen.nics[self._nics]]):
                 return self._wiring.hosts[host], min(domain.probers)
         return None
+
+    def _leaving_a_family(self) -> tuple[str, int] | None:
+        """A host that the drain touches, and a family that it has only on the ports that the drain takes or that are
+        not seen."""
+        hosts, is_seen = self._wiring.host_of_nic[self._nics], self._seen.nics[self._nics]
+        for family in FAMILIES:
+            is_own = has_family(self._fabric, self._fabric.nic_address[self._nics], family)
+            others = np.intersect1d(hosts[is_own & self._is_taken], hosts[is_seen])
+            for host in np.setdiff1d(others, hosts[is_own & is_seen]).tolist():
+                return self._wiring.hosts[host], family
+        return None
+
+    @cached_property
+    def _is_taken(self) -> np.ndarray:
+        """For each NIC of the hosts that the drain touches, whether it loses its way to the top."""
+        is_left = self._after.nics & (self._left.paths > 0)[self._fabric.nic_switch]
+        return np.asarray(self._before.nics & ~is_left)[self._nics]
 
     def _but_for_racks_out_of_sight(self) -> str:
         """What a person has to check, if only the links of such racks keep any rack from its share."""

@@ -15,6 +15,10 @@ from hopsight.topology.tiers import tiers_of
 
 MOST_BUNDLES = 500  # chosen: so that one query names a few thousand ports at most
 MOST_LEGS = 400  # chosen: of bonds, whose counters are read for one drain
+UNDATED = (
+    "Your Prometheus shows neither the time at which those states were sampled nor a counter that moves, so its "
+    "exporter may be repeating old values"
+)
 
 
 class Cables(NamedTuple):
@@ -23,6 +27,7 @@ class Cables(NamedTuple):
     most: int  # how many may be up
     up: list[list[float]]  # for each of its ends: when each member was last seen to be up, by the monotonic clock
     source: str = "your Prometheus"
+    lacks: str = ""  # a sentence on what the source failed to tell, if the operator can mend that
 
     def least(self, since: float) -> int:
         return min(self.most, max(1, *(sum(at >= since for at in end) for end in self.up)))
@@ -41,12 +46,13 @@ def members_near(source: Prometheus | None, wiring: Wiring, drained: Iterable[Pl
         for bundle in bundles
         for pair in [(bundle.switch, str(bundle.peer))]
     }
-    links, scraped_at = source.links({port for both in ends.values() for end in both for port in end}, wiring)
+    links, sampled_at = source.links({port for both in ends.values() for end in both for port in end}, wiring)
     found = {}
     for bundle, both in ends.items():
         most = max(1, min(sum(links.get(port) in ("up", None) for port in end) for end in both))
-        up = [[scraped_at.get(port, -np.inf) for port in end if links.get(port) == "up"] for end in both]
-        found[bundle] = Cables(most, up)
+        up = [[sampled_at.get(port, -np.inf) for port in end if links.get(port) == "up"] for end in both]
+        is_undated = any(links.get(port) == "up" and port not in sampled_at for end in both for port in end)
+        found[bundle] = Cables(most, up, lacks=UNDATED * is_undated)
     return found
 
 

@@ -15,11 +15,21 @@ from hopsight.repair.happenings import OUT_OF_SIGHT
 from hopsight.repair.wiring import Place, Wiring
 from hopsight.status.coverage import Picture
 
-SHUT = "link_shut", "unreachable", STORED_UNREACHABLE  # kinds of notice
+SHUT = "link_shut", "unreachable", STORED_UNREACHABLE  # the kinds of notice that say that a part passes no probe
 LATELY_S = 12.0  # derived: the census crosses a link of a large fleet twice a second, and under a budget a port in 4 s
 QUIET_S = 2.0  # derived: under the 3 s of silence before any notice of an absence. Traffic since then refutes it
 SIDE_LINK_S = 3.5  # derived: a side link's loopbacks are told of twice a second, and dated 1.5 s back
 RETURN_S = 4.0  # measured: a switch that is back with no mirror may read as off for so long
+
+
+def shows_routing_round(wiring: Wiring, place: Place, kind: str = "link_shut") -> bool:
+    """Whether a notice of that kind, about a part that passes no probe, shows that traffic avoids the part. Only probes
+    that are routed to hosts tell a shut part from a dead one. They cross no side link, and nothing with no host below
+    it."""
+    lowest = wiring.fabric.number.get(place.peer or place.switch)
+    if lowest is None or not wiring.leads_to_hosts[lowest]:
+        return False
+    return not place.peer or (kind == "link_shut" and wiring.link(place.switch, place.peer) is not None)
 
 
 class Parts:
@@ -77,11 +87,17 @@ class Parts:
         return is_so
 
     @cached_property
-    def shut(self) -> set[Place]:
-        """The places that routing is seen to go round."""
+    def stopped(self) -> set[Place]:
+        """The places that pass no probe and have no alert for it. None is a path. Only those that are also `shut` are
+        out of service: the others may be dead, and drop what is routed to them."""
         picture = self.picture
         said = {self.wiring.place(n.switch, n.peer) for n in picture.notices if n.kind in SHUT}
         return set(filter(self._is_still_out, said | {*map(Place, picture.off)}))
+
+    @cached_property
+    def shut(self) -> set[Place]:
+        """The places that routing is seen to go round."""
+        return {place for place in self.stopped if shows_routing_round(self.wiring, place)}
 
     @cached_property
     def moved(self) -> dict[str, str]:

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from functools import cached_property
 from itertools import combinations
 from typing import Any
 
@@ -45,6 +46,13 @@ class Paths:
             self.is_crossed[ends[ends < len(fabric)]] = True
         self.switches = {fabric.names[switch] for switch in np.flatnonzero(self.is_crossed).tolist()}
         self.switches.update(end for link in self.unprobed for end in link if end in fabric.left_out)
+
+    @cached_property
+    def is_beside(self) -> np.ndarray:
+        """For each switch, whether it lies above their ToRs, and no higher than these paths go. Any other path that an
+        earlier topology gave them left these at such a switch, which was then wired otherwise."""
+        level = self.wiring.fabric.level
+        return np.asarray(self.wiring.above(self.tors) & (level >= level[self.is_crossed].min(initial=level.max())))
 
     def _listed_links(self) -> np.ndarray:
         """The shortest ways once side links and those that are not probed count too; routing may take any kind. For

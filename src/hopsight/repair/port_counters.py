@@ -7,7 +7,9 @@ import time
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from contextlib import suppress
+from itertools import pairwise
 from string import Template
+from typing import Any
 
 import httpx
 
@@ -21,7 +23,12 @@ from hopsight.status.wording import counted, listed
 
 QUERY_S, MOST_PORTS = 2.0, 16
 LINK_QUERIES = "link_up", "link_down"
+STATE_QUERIES = *LINK_QUERIES, "shut", "discards", "fcs_errors"
+COUNTED_S = 30  # chosen: how far back a counter's samples are read; several scrapes
 SELECTOR = re.compile(r"[\w:]*\s*\{[^{}]*\$ports[^{}]*\}")
+AGE = "time() - timestamp({})"
+# A sample that has no timestamp from its exporter gets that of the scrape, as the target's `up` does.
+AGE_BY_EXPORTER = "time() - (timestamp({}) != on (job, instance) group_left timestamp(up))"
 NO_ANSWER = httpx.HTTPError, ValueError, LookupError, TypeError
 
 Port = tuple[str, str]  # a switch and its interface
@@ -91,27 +98,51 @@ class Prometheus:
         )
 
     def links(self, ports: Collection[Port], wiring: Wiring) -> tuple[dict[Port, str | None], dict[Port, float]]:
-        """Each one's `PortState.link`; and for those that are up, a monotonic time that their scrape was no earlier
-        than. Nothing is known if Prometheus gives no clear answer."""
+        """Each one's `PortState.link`; and for those that are up, a monotonic time that their switch's sample was no
+        earlier than. Nothing is known if Prometheus gives no clear answer."""
         with suppress(SameName, *NO_ANSWER):
-            scraped_at = self._scraped_at(ports, wiring)  # first, so that no state is older than that
-            return {port: state.link for port, state in self._states(ports, wiring, LINK_QUERIES).items()}, scraped_at
+            sampled_at = self._sampled_at(ports, wiring)  # first, so that no state is older than that
+            return {port: state.link for port, state in self._states(ports, wiring, LINK_QUERIES).items()}, sampled_at
         return {}, {}
 
-    def _scraped_at(self, ports: Collection[Port], wiring: Wiring) -> dict[Port, float]:
-        """When each port was last scraped, by the samples' ages on Prometheus's own clock. Only a plain selector has
-        its samples' own times."""
+    def _sampled_at(self, ports: Collection[Port], wiring: Wiring) -> dict[Port, float]:
+        """When each port's switch is shown to have sampled it. The time of a scrape does not show that, since an
+        exporter that has lost a switch repeats its last values. The exporter's own timestamps do, and so does a counter
+        that moves."""
         asked_at, found = time.monotonic(), dict[Port, float]()
-        for selector in SELECTOR.findall(self._settings.queries.link_up):
-            for machine, interface, age_s in self._ask(f"time() - timestamp({selector})", ports):
-                port = _switch_in(machine, wiring), interface
-                found[port] = min(found.get(port, asked_at), asked_at - age_s)
+        scraped, stamped = (self._ages(query, ports, wiring) for query in (AGE, AGE_BY_EXPORTER))
+        moved = dict(self._ages_of_counts(ports, wiring))
+        for port, age_s in scraped.items():
+            if port in stamped or port in moved:
+                found[port] = asked_at - (age_s if port in stamped else max(age_s, moved[port]))
         return found
 
-    def _states(self, ports: Collection[Port], wiring: Wiring, only: Collection[str] = ()) -> dict[Port, PortState]:
-        """The ports' states by all queries, or `only` those. Raises SameName."""
+    def _ages(self, query: str, ports: Collection[Port], wiring: Wiring) -> dict[Port, float]:
+        """The greatest answer for each port, over the selectors in `link_up`. Only a plain selector has its samples'
+        own times."""
+        found = dict[Port, float]()
+        for selector in SELECTOR.findall(self._settings.queries.link_up):
+            for machine, interface, age_s in self._ask(query.format(selector), ports):
+                port = _switch_in(machine, wiring), interface
+                found[port] = max(found.get(port, 0), age_s)
+        return found
+
+    def _ages_of_counts(self, ports: Collection[Port], wiring: Wiring) -> Iterator[tuple[Port, float]]:
+        """For each port, the age of the last scrape after which its count of received frames grew."""
+        now = float(self._answer("time()")[1])  # by Prometheus's own clock
+        for selector in SELECTOR.findall(self._settings.queries.received):
+            for machine, interface, series in self._series(f"{selector}[{COUNTED_S}s]", ports):
+                if grew := [
+                    at for (at, count), (_, later) in pairwise(series["values"]) if float(later) > float(count)
+                ]:
+                    yield (_switch_in(machine, wiring), interface), max(0, now - grew[-1])
+
+    def _states(
+        self, ports: Collection[Port], wiring: Wiring, only: Collection[str] = STATE_QUERIES
+    ) -> dict[Port, PortState]:
+        """The ports' states by those queries. Raises SameName."""
         found, machines = defaultdict[str, dict[Port, float]](dict), dict[str, str]()
-        for name, query in (each for each in self._settings.queries if not only or each[0] in only):
+        for name, query in (each for each in self._settings.queries if each[0] in only):
             for machine, interface, value in self._ask(query, ports):
                 if (port := (_switch_in(machine, wiring), interface)) not in ports:
                     continue
@@ -135,6 +166,11 @@ class Prometheus:
 
     def _ask(self, query: str, ports: Collection[Port]) -> Iterator[tuple[str, str, float]]:
         """Each series's machine, with its domain if it has one; its interface; and its value."""
+        for machine, interface, series in self._series(query, ports):
+            if math.isfinite(value := float(series["value"][1])):
+                yield machine, interface, value
+
+    def _series(self, query: str, ports: Collection[Port]) -> Iterator[tuple[str, str, Any]]:
         settings, (switches, interfaces) = (
             self._settings,
             ("|".join(sorted({re.escape(port[at]) for port in ports}, reverse=True)) for at in (0, 1)),
@@ -142,11 +178,12 @@ class Prometheus:
         source = rf"((?:{switches})(?:\..*?)?)(:[0-9]+)?"
         patterns = (settings.switch_label, source), (settings.interface_label, interfaces)
         matchers = ",".join(f"{label}=~{json.dumps(pattern, ensure_ascii=False)}" for label, pattern in patterns)
-        reply = self._http.post(self._url, data={"query": Template(query).safe_substitute(ports=matchers)})
-        for series in reply.raise_for_status().json()["data"]["result"]:
-            labels, value = series["metric"], float(series["value"][1])
-            if (named := re.fullmatch(source, labels.get(settings.switch_label, ""))) and math.isfinite(value):
-                yield named[1], labels.get(settings.interface_label, ""), value
+        for series in self._answer(Template(query).safe_substitute(ports=matchers)):
+            if named := re.fullmatch(source, series["metric"].get(settings.switch_label, "")):
+                yield named[1], series["metric"].get(settings.interface_label, ""), series
+
+    def _answer(self, query: str) -> Any:
+        return self._http.post(self._url, data={"query": query}).raise_for_status().json()["data"]["result"]
 
 
 def _switch_in(machine: str, wiring: Wiring) -> str:

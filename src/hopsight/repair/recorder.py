@@ -184,7 +184,7 @@ def _coverage_by_switch(parts: Parts, slots: np.uint64) -> np.ndarray:
     switches, is_unknown = happenings.coverage_of(picture, slots), ~(parts.carrying() | parts.is_out)
     is_whole = switches["gaps"] == 0
     lowers = wiring.lower[is_unknown[parts.links] & is_whole[wiring.upper] & is_whole[wiring.lower]]
-    is_shut = np.array([place in parts.shut for place in wiring.side_places], bool)
+    is_shut = np.array([place in parts.stopped for place in wiring.side_places], bool)
     ends = wiring.sideways[0][:, ~parts.sound_side_links() & ~is_shut]
     lowers = np.append(lowers, ends[1, is_whole[ends].all(axis=0)])
     switches["gaps"][lowers], switches["reasons"][lowers] = slots, LINK_UNSEEN

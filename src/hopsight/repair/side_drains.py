@@ -57,7 +57,7 @@ class SideDrain:
                 return f"only {seen} of the {listed} links between {who} would be left and seen to be sound"
         if not unprobed.has_side_links:
             return None
-        racks = np.flatnonzero((wiring.has_hosts | wiring.fabric.is_empty_rack) & self._stays[: len(wiring.fabric)])
+        racks = np.flatnonzero(wiring.is_edge & self._stays[: len(wiring.fabric)])
         if pair := unprobed.relying(racks, np.ones_like(self._is_seen), self._is_taken, ~self._is_seen):
             both = " and ".join(unprobed.names[switch] for switch in pair)
             return f"{both} would keep no shortest way that is seen to be sound"

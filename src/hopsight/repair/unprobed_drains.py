@@ -61,8 +61,7 @@ class UnprobedDrain:
         for switch in far[~self._stays[near]].tolist():
             return f"it takes a link to {unprobed.names[switch]}, which is not probed"
         # A switch that hangs from racks keeps what they keep. One that hangs from another has no such warrant.
-        is_end = self._wiring.has_hosts | fabric.is_empty_rack
-        is_end = np.append(is_end, np.zeros(len(fabric.left_out), bool))
+        is_end = np.append(self._wiring.is_edge, np.zeros(len(fabric.left_out), bool))
         is_end[far[(near < len(fabric)) & ~is_end[near]]] = True
         for has_switch, has_link in self._cases:
             if pair := unprobed.relying(np.flatnonzero(is_end & has_switch & self._stays), has_link, self._is_taken):

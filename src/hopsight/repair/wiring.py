@@ -1,6 +1,5 @@
 """A topology's links and hosts as arrays, and its parts by the names that people give them."""
 
-import hashlib
 import re
 from collections.abc import Collection, Iterable
 from functools import cached_property
@@ -11,6 +10,7 @@ import numpy as np
 from hopsight.base.caches import cached_method
 from hopsight.base.sightings import LinkRows, Rows
 from hopsight.repair.host_names import HostNames
+from hopsight.repair.identities import identities_of
 from hopsight.repair.patterns import NAME_STEPS, PORT_STEPS, Matcher, split_term
 from hopsight.topology.addresses import address_text, keys_of
 from hopsight.topology.cabling import Cabling, spread
@@ -22,6 +22,7 @@ from hopsight.topology.tiers import Tiers, tiers_over_servers
 from hopsight.topology.unprobed import Unprobed
 
 PLACES_CACHED = 1 << 15  # chosen: more than are ever out at once
+ADDRESS_OF_PORT = re.compile(r"/(\d+(\.\d+){3}|[0-9a-f]*(:[0-9a-f.]*){2,})$")  # as `address_text` writes either family
 WAYS_CACHED = 256  # chosen: jobs that are polled; each takes up to 100 kB at 12,000 switches
 
 
@@ -44,7 +45,7 @@ class Place(NamedTuple):
 
 def by_its_host(place: Place) -> Place:
     """The same, unless it is one of a host's several ports."""
-    return Place(place.switch, place.peer and re.sub(r"/\d+(\.\d+){3}$", "", place.peer))
+    return Place(place.switch, place.peer and ADDRESS_OF_PORT.sub("", place.peer))
 
 
 class Wiring(Cabling):
@@ -203,6 +204,31 @@ class Wiring(Cabling):
         return spread(len(self.fabric), switches, self.layers[::-1], self.lower, self.upper)
 
     @cached_property
+    def leads_to_hosts(self) -> np.ndarray:
+        """For each switch: whether probes that are routed to a rack's hosts can cross it."""
+        return self.above(np.unique(self.fabric.nic_switch))
+
+    @cached_property
+    def joins_racks(self) -> np.ndarray:
+        """For each link: whether it leads down to no host, and yet lies on a shortest way between two racks, as the
+        links of a core do if the probers are below that."""
+        is_so = ~self.leads_to_hosts[self.lower] & self.has_hosts.any()
+        return np.asarray(is_so & self.links_among(np.flatnonzero(self.has_hosts))) if is_so.any() else is_so
+
+    @cached_property
+    def is_dead_end(self) -> np.ndarray:
+        """For each switch: whether the topology lists no host on it, no switch below it, and no traffic through it. It
+        is an empty rack's ToR, or serves what the topology leaves out, as a border leaf does."""
+        is_so = ~self.has_hosts & (self.fabric.level > 0)
+        is_so[self.upper] = is_so[self.lower[self.joins_racks]] = False
+        return np.asarray(is_so)
+
+    @cached_property
+    def is_edge(self) -> np.ndarray:
+        """For each switch: whether traffic may begin or end there, so that a drain must leave it its paths."""
+        return np.asarray(self.has_hosts | self.is_dead_end)
+
+    @cached_property
     def lists_no_servers(self) -> np.ndarray:
         """For each switch: whether it is of an underlay, whose servers the topology leaves out."""
         is_so = np.ones(len(self.fabric), bool)
@@ -288,12 +314,5 @@ class Wiring(Cabling):
 
     @cached_property
     def identities(self) -> np.ndarray:
-        """A number for each switch, which is the same in any topology that gives it the same uplinks and hosts."""
-        fabric, digests = self.fabric, []
-        above, links = [*map(fabric.names.__getitem__, self.upper.tolist())], self.uplinks.tolist()
-        nics = fabric.nic_switch.searchsorted(np.arange(len(fabric) + 1, dtype=np.int32)).tolist()
-        for at, name in enumerate(fabric.names):
-            uppers, hosts = above[links[at] : links[at + 1]], fabric.nic_host[nics[at] : nics[at + 1]]
-            wired = "\0".join([name, *sorted(uppers), *sorted(hosts)])
-            digests.append(hashlib.blake2b(wired.encode(), digest_size=8).digest())
-        return np.frombuffer(b"".join(digests), "<u8")
+        """A number for each switch, which is the same in any topology that wires it alike."""
+        return identities_of(self, self.joins_racks)

@@ -15,8 +15,11 @@ from hopsight.repair.verify_doubts import Doubts
 from hopsight.repair.verify_plan import plan
 from hopsight.repair.verify_schema import VerifyRequest
 from hopsight.repair.wiring import Place
+from hopsight_lab.gnmi import desk
+from hopsight_lab.gnmi.agents import Agents
 from hopsight_lab.gnmi.desk import SimulatedFeed
 from hopsight_lab.gnmi.troubles import Trouble
+from tests.repair.test_unknown_parts import buildings, wired
 
 LEAF, OTHER_LEAF, TOR = "leaf-0-0", "leaf-0-1", "tor-0-1"
 MEMBER = {"switch": LEAF, "peer": TOR, "member": 1}
@@ -66,6 +69,24 @@ def test_a_member_that_has_left_its_port_channel_does_not_count(scene_of, was_fo
     assert members_near(feed, scene.wiring, asked)[bundle].least(15) == 1
 
 
+@pytest.fixture
+def without_lacp(monkeypatch):
+    status = Agents._status
+    monkeypatch.setattr(Agents, "_status", lambda *given: (it for it in status(*given) if it[0][0][0] != "lacp"))
+
+
+def test_members_that_are_up_do_not_count_if_no_lacp_state_comes(scene_of, without_lacp):
+    found = drain(scene_of(parallel_links=2), f"{LEAF}:{TOR}")
+    assert found.verdict == "unknown" and "No LACP state has come" in found.answer
+
+
+def test_with_lacp_turned_off_a_member_counts_only_while_frames_arrive(scene_of, without_lacp, monkeypatch):
+    monkeypatch.setattr(desk, "SETTINGS", desk.SETTINGS.model_copy(update={"lacp": False}))
+    scene, idle = scene_of(parallel_links=2), Trouble(kind="frozen", switch=TOR)
+    assert drain(scene, f"{LEAF}:{TOR}").verdict == "safe"
+    assert drain(scene, f"{LEAF}:{TOR}", [], idle).verdict == "unknown"
+
+
 def test_a_tor_of_a_pair_may_be_drained_until_a_servers_other_leg_is_cut(scene_of):
     scene = scene_of("mlag-one-ip.yaml")
     assert (found := drain(scene, "leaf2")).verdict == "safe" and "other leg of each bond is up" in found.answer
@@ -96,6 +117,10 @@ def test_a_bundle_passes_only_if_each_cable_stayed_up_and_counted_no_errors(scen
     assert "too few frames" in verified(scene, part, [], Trouble(kind="frozen", switch=LEAF))
     scene.reasons[TOR] = Reason.loss_not_located
     assert "not healthy" in verified(scene, part)
+
+
+def test_a_bundle_between_buildings_never_passes_since_its_probes_take_one_member(tmp_path):
+    assert "which cable" in verified(wired(tmp_path, buildings(cables=2)), "a-spine1:b-spine1")
 
 
 def test_errors_are_not_forgiven_by_clearing_the_counters(scene_of):

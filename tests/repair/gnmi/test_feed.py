@@ -14,6 +14,7 @@ from hopsight.base.inputs import BadInput, validate
 from hopsight.repair.gnmi import feed as feeds
 from hopsight.repair.gnmi.feed import Feed
 from hopsight.security import keys
+from hopsight_lab.gnmi.agents import Agents
 from hopsight_lab.gnmi.server import GnmiServer
 from tests.api.conftest import Desk
 
@@ -59,6 +60,20 @@ def test_the_feed_follows_changes_and_counters_and_knows_nothing_while_the_serve
         until_link_is(feed, "down")
         events.clear()
         until_link_is(feed, "up")
+
+
+def test_a_feed_that_brings_no_ports_state_is_in_trouble_before_anybody_asks(scene_of, stack, monkeypatch):
+    monkeypatch.setattr(Agents, "_status", lambda *_: ())
+    feed = feed_of(stack, stack.enter_context(GnmiServer(scene_of().fabric, list)))
+    Desk.until(lambda: "no port's `oper-status`" in (feed.health().trouble or ""), LONG_S)
+    assert feed.health().followed < feed.health().switches
+
+
+@pytest.mark.parametrize(("port", "said"), [(PORT, "`gnmi.counters.fcs_errors`"), ((TOR, "e1-1"), "no interface e1-1")])
+def test_a_feed_says_which_counter_or_interface_it_lacks(scene_of, stack, port, said):
+    counters = {"fcs_errors": "/interfaces/interface[name=*]/ethernet/state/counters/in-crc-errors"}
+    feed = feed_of(stack, stack.enter_context(GnmiServer(scene_of().fabric, list)), counters=counters)
+    Desk.until(lambda: feed.read([port], counted=True) and said in (feed.health().trouble or ""), LONG_S)
 
 
 @pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])

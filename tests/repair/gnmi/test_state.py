@@ -86,6 +86,23 @@ def test_a_value_that_cannot_be_read_or_is_deleted_makes_the_link_unknown(switch
     assert link_of(switch, 103) is None
 
 
+@pytest.mark.parametrize(
+    ("value", "link", "carries"), [(1, "up", True), ("true", "up", True), (0, "up", False), ("maybe", None, False)]
+)
+def test_lacps_word_is_read_in_each_form_and_any_other_is_unknown(switch, value, link, carries):
+    path = "/lacp/interfaces/interface[name=Po1]/members/member[interface=Ethernet1]/state/distributing"
+    change(switch, told(path, **as_json(value)))
+    assert ((view := switch.views(["Ethernet1"], 103)["Ethernet1"]).link, view.carries) == (link, carries)
+
+
+def test_a_counter_that_is_dated_by_its_last_change_holds_as_of_the_newest_in_its_container(switch):
+    for at in (95, 100):
+        quiet = told(FCS, uint_val=0), told(PFC.format("Ethernet1", 3), uint_val=0)
+        received = told(f"{PORT}/state/counters/in-unicast-pkts", uint_val=at)
+        switch.take_counters([*((each, -86_400) for each in quiet), (received, at)])
+    assert [*map(switch.views(["Ethernet1"], 103)["Ethernet1"].rate, ("fcs_errors", "pauses"))] == [0, None]
+
+
 def test_a_subinterface_is_not_its_port(switch):
     change(switch, told(f"{PORT}/subinterfaces/subinterface[index=0]/state/oper-status", string_val="DOWN"))
     assert link_of(switch, 103) == "up"

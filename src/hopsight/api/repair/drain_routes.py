@@ -91,7 +91,8 @@ def _check(
     if gone := [place.switch for place in places if place.switch not in known.wiring.unprobed.number]:
         raise NotFound(f"{gone[0]} has just left the topology")
     parts, least = Parts(picture, known.wiring, alerts), node.config.repair.least_paths
-    return check_drain(known, parts, absences(parts, works), dict.fromkeys(places), least, since, members, works)
+    absent = absences(parts, works, node.repairs.delays.pauses(picture, time.monotonic()))
+    return check_drain(known, parts, absent, dict.fromkeys(places), least, since, members, works)
 
 
 @router.get("/maintenance", responses=problems(503), dependencies=LISTS.for_route, response_model_exclude_none=True)

@@ -51,15 +51,18 @@ class Traffic:
         return self._may_forward
 
     def of_links(self, side_links_at: np.ndarray, now: float) -> np.ndarray:
-        """A view's `link_sightings`. With no host below a link, loopbacks are all the traffic that it can have.
-        `side_links_at` is when each of those was last shown to be sound."""
+        """A view's `link_sightings`. With no host below a link, loopbacks are all the traffic that it can have. No
+        alert comes if they die there, so its age is that of its older direction. `side_links_at` is when each side link
+        was last shown to be sound."""
         graph, links, up = self._evidence.site.graph, self._evidence.links, self._uplinks
         ways = np.array([graph.far_port[up], up])
         routed_at, looped_at = self.routed_at[ways], links.table["passed_at"][ways]
         passed_at = np.maximum(routed_at, np.where(looped_at > 0, looped_at, -np.inf))
-        carried_at = np.where(links.is_hostless[graph.owner[up]], passed_at, routed_at).max(axis=0)
+        is_hostless = links.is_hostless[graph.owner[up]]
+        crossed_at = np.where(is_hostless, passed_at, routed_at).max(axis=0)
+        carried_at = np.where(is_hostless, passed_at.min(axis=0), crossed_at)
         went_down, went_up = passed_at > now - PORT_MEMORY_S
-        is_stopped = np.isin(links.table["state"][up], (State.blocked, State.shut)) & (carried_at < now - SILENT_S)
+        is_stopped = np.isin(links.table["state"][up], (State.blocked, State.shut)) & (crossed_at < now - SILENT_S)
         ages = np.where(is_stopped & self._evidence.can_loop[graph.owner[up]], STOPPED, age_codes(now - carried_at))
         ages[self.may_forward_uncopied(now)[graph.peer[up]]] = UNCOPIED
         side = self._evidence.side_links

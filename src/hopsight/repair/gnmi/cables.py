@@ -18,6 +18,10 @@ from hopsight.topology.names import PORT_NAME, interface_of_nic, may_be_bonded
 PATIENCE_S = 1.5  # derived: within the time that a drain allows for this
 LATELY_S = 15.0  # chosen: a bond's leg must have received frames since so long ago; three of gnmic's samples
 COUNTED_SHARE = 0.25  # derived: of a verification's time; samples 5 s apart leave that much of the shortest
+NO_STATE = "No state has come for {}: see `hopsight status`"
+NO_LACP = (
+    "No LACP state has come from {}, so a member that is up may carry nothing. If it has none, turn `gnmi.lacp` off"
+)
 
 
 def _ports_of_nic(wiring: Wiring, nic: int) -> list[Port]:
@@ -54,18 +58,32 @@ def members_near(source: Source, wiring: Wiring, drained: Iterable[Place]) -> Me
     bonded = [nic for nic in nics if fabric.bond_mate[nic] != nic][:MOST_LEGS]
     legs = {wiring.place_of_nic(nic): _ports_of_nic(wiring, nic) for nic in bonded}
     found: dict[Place, Cables] = {}
-    views = source.read({port for both in bundles.values() for end in both for port in end}, False, PATIENCE_S)
+    views = source.read(ports := {it for both in bundles.values() for end in both for it in end}, False, PATIENCE_S)
+    if any(view.has_lacp is None for view in views.ports.values()):
+        views = source.read(ports, True)
     for bundle, both in bundles.items():
-        seen = [_single(end, views).values() for end in both]
-        most = min(sum(view.carries or not view.link for view in end) for end in seen)
-        times = (sorted((view.as_of for view in end if view.carries), reverse=True) for end in seen)
-        found[bundle] = Cables(max(1, most), [[*map(min, *times)]], SOURCE)
+        seen = [_single(end, views) for end in both]
+        most = min(sum(view.carries or not view.link for view in end.values()) for end in seen)
+        times = (sorted((view.as_of for view in end.values() if _is_in_use(view)), reverse=True) for end in seen)
+        found[bundle] = Cables(max(1, most), [[*map(min, *times)]], SOURCE, _lacking(seen[0] | seen[1]))
     views = source.read({port for ports in legs.values() for port in ports}, True, PATIENCE_S)
-    for leg, ports in legs.items():
-        own = _single(ports, views).values()
+    for leg, end in legs.items():
+        own = _single(end, views).values()
         up = [view.as_of if _receives(view) else -math.inf for view in own if view.carries]
         found[leg] = Cables(sum(view.carries or not view.link for view in own), [up], SOURCE)
     return found
+
+
+def _is_in_use(member: PortView) -> bool:
+    """Whether a bundle's member is shown to carry traffic. One that LACP has left out is up all the same. So it takes
+    the word of LACP; or frames that arrive, where the switches are not asked for that."""
+    return member.carries and (_receives(member) if member.has_lacp is None else member.has_lacp)
+
+
+def _lacking(members: dict[Port, PortView]) -> str:
+    if unknown := [" ".join(port) for port, view in members.items() if not view.link]:
+        return NO_STATE.format(listed(unknown))
+    return next((NO_LACP.format(switch) for (switch, _), view in members.items() if view.has_lacp is False), "")
 
 
 def _receives(view: PortView) -> bool:
@@ -82,6 +100,8 @@ class CableWatch:
         self._last: dict[tuple[Port, str], int] = {}
         self._cleared: set[Port] = set()  # a counter of theirs has fallen, and may have taken errors with it
         self._ends = [*self._ends_of(wiring)]
+        sideways = (leg for leg in asked.legs if leg.crosses_twice)
+        self.has_side_bundle = any(wiring.interfaces(leg.switch, leg.peer)[1:] for leg in sideways)
 
     def _ends_of(self, wiring: Wiring) -> Iterator[list[Port]]:
         for leg in (leg for leg in self._asked.legs if leg.name):
@@ -123,6 +143,8 @@ class CableWatch:
             return "is not known to have stayed up"
         if port in self._cleared:
             return "had its counters cleared"
+        if lacking := [counter for counter in ("received", "fcs_errors") if counter not in view.samples]:
+            return f"sent nothing fresh for `gnmi.counters.{lacking[0]}`"
         received, errors = (self._growth(port, view, counter) for counter in ("received", "fcs_errors"))
         if received is None or errors is None:
             return "was not counted for long enough"
@@ -142,13 +164,15 @@ def judged_with(
 ) -> tuple[Verification, Doubts]:
     """The verification and its doubts, with the switches' word in place of the doubt about its cables. They count no
     loss inside themselves, and may be wrong. So the probes that spread over all members must show that the part's
-    switches are healthy."""
+    switches are healthy. Those over a link within one level all take one member, so they show nothing of the others."""
     if not (own := [doubt for doubt in asked.doubts if doubt.startswith(WHICH_CABLE)]):
         return asked, doubts
     (is_sound, said), number = watch.verdict(), picture.fabric.number
     ends = sorted({end for leg in asked.legs if leg.name for end in (leg.switch, leg.peer) if end in number})
     if not is_sound:
         return asked, doubts._replace(unproved=[said, *doubts.unproved])
+    if watch.has_side_bundle:
+        return asked, doubts
     if unsound := [end for end in ends if picture.own_reasons[number[end]] not in HEALTHY_ON_LINKS]:
         return asked, doubts._replace(unproved=[f"{listed(unsound)} is not healthy either", *doubts.unproved])
     others = tuple(doubt for doubt in asked.doubts if doubt not in own)

@@ -13,6 +13,7 @@ import sys
 import threading
 import time
 from collections.abc import Collection, Coroutine
+from itertools import chain, islice
 from typing import Any
 
 import grpc
@@ -40,6 +41,11 @@ ONCE_S, MOST_ANSWERS = 10.0, 50_000  # chosen: for one reading of one switch
 READINGS_AT_ONCE = 8  # chosen: gnmic serves 64 subscriptions by default, for all of its clients
 COUNT_S, COUNTED_FOR_S = 1.0, 30.0  # chosen: how often a port's counters are read, and for how long after it was asked
 LEAVES_PER_S = 1500  # measured: of counters; that takes under a fifth of a core
+NO_STATE = (
+    "{} sends its sign of life, but no port's `oper-status`. A gnmic must get single leaves, as with `encoding: proto`"
+)
+OTHER_NAMES = "{} tells of no interface {}, but of {}: spell the topology's `interfaces` as gNMI does"
+NO_COUNTER = "{} sends nothing for `gnmi.counters.{}`: give its path there, or null"
 MOST_NAMED = 8  # chosen: interfaces in a request. For more, all of the switch's are read
 
 
@@ -50,6 +56,7 @@ class Stream:
         self._collector, self.address = collector, address
         self.switches: dict[str, Switch] = {}  # by target
         self.trouble: str | None = None
+        self.is_refused = False  # that trouble is no mere silence, as of a switch that is off
         self._call: Any = None
         self._read_at = math.inf
         self.task = asyncio.create_task(self._follow(delay_s))
@@ -70,6 +77,7 @@ class Stream:
                 finally:
                     reading.cancel()
             self.trouble = "it has fallen silent" if reading.cancelled() else _in_words(reading.exception())
+            self.is_refused = not reading.cancelled() and _is_refusal(reading.exception())
             self._read_at = math.inf
             for switch in self.switches.values():
                 switch.restart()
@@ -120,6 +128,10 @@ async def _ask(call: Any, request: Any) -> None:
         return
 
 
+def _is_refusal(error: BaseException | None) -> bool:
+    return isinstance(error, grpc.aio.AioRpcError) and error.code() != grpc.StatusCode.UNAVAILABLE
+
+
 def _in_words(error: BaseException | None) -> str:
     if isinstance(error, grpc.aio.AioRpcError):
         details = "".join(filter(str.isprintable, error.details() or ""))
@@ -141,12 +153,14 @@ class Collector:
         self._counted: dict[str, dict[str, float]] = {}  # by switch, when each interface was last asked about
         self._counts_at = 0.0  # no counters are read before then
         self._failure: tuple[float, str] = -math.inf, ""  # the last of a reading
+        self._lacks: dict[str, dict[str, str]] = {}  # by switch and job: what its last reading lacked
         self._start("watch", "", self._watch())
 
     def follow(self, addresses: dict[str, str]) -> None:
         """Follows those switches, each at its own address, and no others."""
         self._target_of = {name: self.settings.target_of(name, address) for name, address in addresses.items()}
         self.wanted = {target for target in self._target_of.values() if target}
+        self._lacks = {name: lacks for name, lacks in self._lacks.items() if name in addresses and "status" in lacks}
         for stream in self._streams.values():
             stream.switches = {target: each for target, each in stream.switches.items() if target in self.wanted}
         if not self.settings.gnmic:
@@ -157,21 +171,31 @@ class Collector:
 
     def read(self, ports: Collection[Port], counted: bool) -> Views:
         now, found = time.monotonic(), {}
-        for name in by_switch(ports):
-            if best := self._best(name):
-                found[name] = best[1]
-                if best[1].is_followed(now) and not best[1].is_whole:
-                    self._start("status", name, self._read_status(name, *best))
+        for name, interfaces in by_switch(ports).items():
+            if switch := self._whole(name, now):
+                found[name] = switch
+                if switch.is_whole and (told := switch.interfaces):
+                    self._note(name, "status", "")
+                    self._note(
+                        name, "names", OTHER_NAMES.format(name, interfaces[0], min(told)) * told.isdisjoint(interfaces)
+                    )
         views = views_of(found, ports, now)
         for name, interfaces in by_switch(views.ports if counted else ()).items():
             self._counted.setdefault(name, {}).update(dict.fromkeys(interfaces, now))
             self._start("counters", name, self._keep_counting(name))
         return views
 
+    def _whole(self, name: str, now: float) -> Switch | None:
+        """A switch's state. If that is not whole yet, the rest is sent for."""
+        if (best := self._best(name)) and best[1].is_followed(now) and not best[1].is_whole:
+            self._start("status", name, self._read_status(name, *best))
+        return best and best[1]
+
     def health(self) -> Health:
         now, streams = time.monotonic(), self._streams.values()
         fresh = {target for each in streams for target, switch in each.switches.items() if switch.is_followed(now)}
         missing = [name for name, target in self._target_of.items() if target not in fresh]
+        stateless = {name for name, lacks in self._lacks.items() if "status" in lacks}
         troubles = [f"{each.address}: {each.trouble}" for each in streams if each.trouble]
         is_widespread = 2 * len(missing) > len(self._target_of)
         trouble = troubles[0] if troubles and (self.settings.gnmic or is_widespread) else None
@@ -179,7 +203,9 @@ class Collector:
             trouble = f"nothing fresh has come for {missing[0]} and most others: look at `gnmi.target`, and the clocks"
         if now - self._failure[0] < COUNTED_FOR_S:
             trouble = trouble or self._failure[1]
-        return Health(len(self._target_of) - len(missing), len(self._target_of), trouble)
+        refusals = (f"{each.address}: {each.trouble}" for each in streams if each.trouble and each.is_refused)
+        trouble = trouble or next(chain(refusals, *(lacks.values() for lacks in self._lacks.values())), None)
+        return Health(len(self._target_of) - len(stateless.union(missing)), len(self._target_of), trouble)
 
     def _best(self, name: str) -> tuple[Stream, Switch] | None:
         """The stream that is believed for a switch, and its state there. Several gnmics may have one switch. The first
@@ -209,6 +235,13 @@ class Collector:
         spell = switch.spell
         if (found := await self._once(name, stream, self.protocol.status(self._target_of.get(name) or ""))) is not None:
             switch.take_status((notification for notification, _ in found), spell)
+            self._lacks.pop(name, None)  # its feed has begun afresh, and may have been mended
+            self._note(name, "status", NO_STATE.format(name) * (switch.is_whole and not switch.interfaces))
+
+    def _note(self, name: str, job: str, lack: str) -> None:
+        """Keeps what a switch's last reading of that kind lacked, or that it lacked nothing."""
+        lacks = {own: it for own, it in (self._lacks.pop(name, {}) | {job: lack}).items() if it}
+        self._lacks |= {name: lacks} if lacks and name in self._target_of else {}
 
     async def _keep_counting(self, name: str) -> None:
         read: set[Switch] = set()
@@ -221,7 +254,11 @@ class Collector:
                 request = self.protocol.counters(
                     self._target_of.get(name) or "", ["*"] if asked[MOST_NAMED:] else asked
                 )
-                best[1].take_counters(await self._once(name, best[0], request) or ())
+                if (found := await self._once(name, best[0], request)) is not None:
+                    best[1].take_counters(found)
+                    wanted = (it for it in ("received", "fcs_errors") if getattr(self.settings.counters, it))
+                    lacking = (NO_COUNTER.format(name, it) for it in wanted if not best[1].has_counted(it))
+                    self._note(name, "counters", next(lacking, ""))
                 read.add(best[1])
             await asyncio.sleep(now + COUNT_S - time.monotonic())
         del self._counted[name]
@@ -233,6 +270,9 @@ class Collector:
             await asyncio.sleep(self.settings.sample_s)
             for stream in self._streams.values():
                 stream.end_if_silent(time.monotonic())
+            # The first few are read unasked, so that a feed which brings no state shows before anybody needs it.
+            for name in [*islice(self._target_of, READINGS_AT_ONCE), *self._lacks]:
+                self._whole(name, time.monotonic())
 
 
 async def _serve() -> None:

@@ -41,6 +41,8 @@ class Protocol:
         self._counters: dict[str, str] = {what: path for what, path in settings.counters if path}
         steps = {what: steps_of(path) for what, path in (self._status | self._counters).items()}
         self._what = {tuple(_bare(name) for name, _ in own): what for what, own in steps.items()}
+        self.asks_for_lacp = settings.lacp
+        self.container_of = {what: names[:-1] for names, what in self._what.items()}
         self._key_counts = {what: sum(len(keys) for _, keys in own) for what, own in steps.items()}
 
     def changes(self) -> Any:
@@ -85,6 +87,11 @@ class Protocol:
             keys = keys[: keys.index("*")] if "*" in keys else keys
             names = names[: names.index("*")] if "*" in names else names
             yield from ((what, keys) for own, what in self._what.items() if own[: len(names)] == names)
+
+
+def truth_of(value: object) -> bool | None:
+    """A boolean, in any form that switches send it; None for anything else."""
+    return {"true": True, "1": True, "false": False, "0": False}.get(str(value).lower())
 
 
 def _bare(name: str) -> str:

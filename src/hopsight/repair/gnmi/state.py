@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-from hopsight.repair.gnmi.protocol import ADMIN, DISTRIBUTING, OPER, STATUS, Names, Protocol
+from hopsight.repair.gnmi.protocol import ADMIN, DISTRIBUTING, OPER, STATUS, Names, Protocol, truth_of
 from hopsight.repair.gnmi.views import Link, Port, PortView, Sample, Views
 
 SKEW_S = 0.5  # chosen: the most by which a switch's clock may be ahead of ours. NTP keeps it far under that
@@ -49,7 +49,7 @@ class Switch:
         if notification.delete:
             for what, keys in self._protocol.deleted(notification):
                 gone = [key for key in self._leaves if key[0] == what and key[1][: len(keys)] == keys]
-                self._leaves |= dict.fromkeys(gone, (None, at))
+                self._leaves |= dict.fromkeys(gone, (False if what == DISTRIBUTING else None, at))
             self.spell = self.spell if self.is_whole else object()
         for what, keys, value in self._protocol.leaves(notification):
             if what in STATUS and self._leaves.get((what, keys), (object(),))[0] != value:
@@ -65,8 +65,13 @@ class Switch:
             self.is_whole = True
 
     def take_counters(self, notifications: Iterable[tuple[Any, float]]) -> None:
-        """One reading, with each notification's time. A counter that has fallen was cleared, and begins afresh."""
+        """One reading, with each notification's time. A counter that has fallen was cleared, and begins afresh.
+
+        A switch may date a counter by its last change. It samples a container's counters together, so each holds as of
+        the newest of them.
+        """
         values, times = dict[tuple[str, Names], int](), dict[tuple[str, str], float]()
+        container_of, newest = self._protocol.container_of, dict[tuple[str, Names], float]()
         for notification, at in notifications:
             for what, keys, value in self._protocol.leaves(notification):
                 if what not in STATUS and str(value).isdecimal() and len(str(value)) <= len(str(2**64)):
@@ -76,11 +81,25 @@ class Switch:
         for (what, keys), count in values.items():
             totals[keys[0], what] += count
         for (interface, what), at in times.items():
+            newest[interface, container_of[what]] = max(at, newest.get((interface, container_of[what]), at))
+        for interface, what in times:
+            at = newest[interface, container_of[what]]
             samples, total = self._samples.setdefault(interface, {}).setdefault(what, []), totals[interface, what]
             if samples and (total < samples[-1][1] or at - samples[-1][0] > 2 * OLDEST_SAMPLE_S):
                 samples.clear()
             if at > (samples[-1][0] + SKEW_S if samples else -math.inf):
                 samples[:] = [*samples[1 - SAMPLES_KEPT :], (at, total)]
+            elif samples:  # it was read between the updates of one sample
+                samples[-1] = samples[-1][0], total
+
+    def has_counted(self, counter: str) -> bool:
+        """Whether that counter has come for any port."""
+        return any(counter in own for own in self._samples.values())
+
+    @property
+    def interfaces(self) -> set[str]:
+        """Those whose state has come, and can be read."""
+        return {keys[0] for (what, keys), (value, _) in self._leaves.items() if what == OPER and _link_of(value, None)}
 
     def forget_counters(self) -> None:
         self._samples = {}
@@ -96,10 +115,12 @@ class Switch:
         if not (self.is_whole and self.is_followed(now)):
             return {}
         bundles, lacp = dict[str, list[str]](), dict[str, tuple[bool, float]]()
+        unreadable = set[str]()
         for (what, keys), (value, at) in self._leaves.items():
             if what == DISTRIBUTING:  # a member that has left its bundle is still listed, and carries nothing
                 bundles.setdefault(keys[0], []).append(keys[1])
-                lacp[keys[1]] = max((str(value).lower() == "true", at), lacp.get(keys[1], (False, at)))
+                lacp[keys[1]] = max((bool(truth_of(value)), at), lacp.get(keys[1], (False, at)))
+                unreadable.update(keys[1:] if truth_of(value) is None else ())
         found = {}
         for name in {each for interface in interfaces for each in (interface, *bundles.get(interface, ()))}:
             (oper, oper_at), (admin, _) = (self._leaves.get((it, (name,)), (None, math.inf)) for it in (OPER, ADMIN))
@@ -110,7 +131,9 @@ class Switch:
                 for what, samples in self._samples.get(name, {}).items()
                 if samples and now - samples[-1][0] <= OLDEST_SAMPLE_S
             }
-            found[name] = PortView(_link_of(oper, admin), since, self._as_of, is_distributing, members, recent)
+            link, has_lacp = _link_of(oper, admin), bool(lacp) if self._protocol.asks_for_lacp else None
+            link = None if link == "up" and name in unreadable else link
+            found[name] = PortView(link, since, self._as_of, is_distributing, members, recent, has_lacp)
         return found
 
 

@@ -18,6 +18,7 @@ class PortView(NamedTuple):
     is_distributing: bool | None = None  # whether LACP sends traffic over it; None if it has never been a member
     members: tuple[str, ...] = ()  # if it is a bundle with LACP
     samples: dict[str, list[Sample]] = {}  # by the fields of `CounterPaths`, the oldest first
+    has_lacp: bool | None = True  # whether its switch tells of any LACP member; None if it is not asked to
 
     @property
     def carries(self) -> bool:

@@ -56,7 +56,10 @@ class Gear:
             port = port_towards(graph, node, LOWER, finding.peer)
             ports, ends = [port, graph.far_port[port]], [node, finding.peer]
             links, faults = evidence.links.table[ports], evidence.known.faults[ends]
-            has_carried = max(*links["passed_at"], *self._routed_at[ports]) > now - SILENT_S
+            passed_at = np.maximum(links["passed_at"], self._routed_at[ports])
+            has_carried = (
+                passed_at.min() if evidence.links.is_hostless[finding.peer] else passed_at.max()
+            ) > now - SILENT_S
             is_failing = (self._rival_at[Rival.heavy_loss, ends] == now) & ~np.isin(faults["port"], ports)
             return bool(has_carried or State.dead in links["state"] or is_failing.any())
         if finding.kind == "decap_limited":
@@ -104,7 +107,8 @@ class Gear:
 
     def _shut_links(self, now: float) -> np.ndarray:
         """The upper and the lower ends of the links that are shut. Loopbacks must keep dying on the link while they
-        pass the other links of both its ends, which a policer at either would stop too."""
+        pass the other links of both its ends, which a policer at either would stop too. A link with no host below it
+        gets no alert if it is dead, so there one direction is enough."""
         evidence, graph, rival_at = self._evidence, self._site.graph, self._rival_at
         ports = evidence.links.having(State.shut)
         ports = ports[np.maximum(graph.owner[ports], graph.peer[ports]) < len(self._site.fabric)]
@@ -118,7 +122,8 @@ class Gear:
             rival_at[Rival.out_of_reach, peers],
             *rival_at[Rival.heavy_loss, ends],
         )
-        since = np.max([link["died_at"], back["passed_at"], *hindered_at], axis=0)
+        is_hostless = evidence.links.is_hostless[ends.max(axis=0)]
+        since = np.max([link["died_at"], np.where(is_hostless, 0, back["passed_at"]), *hindered_at], axis=0)
         is_policed = now - evidence.policers.policed_at[LOOPBACKS, nodes] < 2 * ACTIVE_S
         is_shut = link["shown_at"] > np.maximum(since + SILENT_S * (1 + is_policed), now - ACTIVE_S)
         is_shut &= self._routed_at[[ports, graph.far_port[ports]]].max(axis=0) < now - SILENT_S
