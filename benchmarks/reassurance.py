@@ -1,6 +1,6 @@
 """How often `safe`, `clear`, `passed` and `mitigated` are false, and how often the answer is `unknown`.
 
-    python benchmarks/reassurance.py FIRST_SEED COUNT [--out FILE]
+    python benchmarks/reassurance.py FIRST_SEED COUNT [--fleets] [--out FILE]
 
 Each seed is a simulated night of about 130 answers: see hopsight_lab/answers/. Exits 1 if any reassures falsely.
 """
@@ -16,20 +16,24 @@ from pathlib import Path
 import structlog
 
 from hopsight_lab.answers.asking import REASSURING, answers_of
+from hopsight_lab.answers.draw import draw, draw_fleet
 from hopsight_lab.sim.pool import in_parallel
 
-FILES = [*(Path(__file__).parents[1] / "drills" / "topologies").glob("*.yaml")]
+TOPOLOGIES = Path(__file__).parents[1] / "drills" / "topologies"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("first", type=int)
     parser.add_argument("count", type=int)
+    parser.add_argument("--fleets", action="store_true", help="buildings, cores, underlays and IPv6, with dead links")
     parser.add_argument("--out", type=Path, help="for every answer, as lines of JSON")
     options = parser.parse_args()
     structlog.configure(logger_factory=structlog.ReturnLoggerFactory())  # the nodes' logs would bury the report
     seeds = range(options.first, options.first + options.count)
-    answers = sorted(chain(*in_parallel(partial(answers_of, files=FILES), seeds)), key=lambda answer: answer[:6])
+    folder, drawing = (TOPOLOGIES / "fleets", draw_fleet) if options.fleets else (TOPOLOGIES, draw)
+    asking = partial(answers_of, files=[*folder.glob("*.yaml")], drawing=drawing)
+    answers = sorted(chain(*in_parallel(asking, seeds)), key=lambda answer: answer[:6])
     if options.out:
         options.out.write_text("".join(json.dumps(answer._asdict()) + "\n" for answer in answers))
     for answer in (false := [answer for answer in answers if answer.why_false]):

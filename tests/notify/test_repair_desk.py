@@ -101,7 +101,8 @@ def test_a_past_job_means_its_own_hosts_and_span_at_any_node(run, nodes):
     assert moments[0] < whole["since"] < moments[1] and moments[4] < whole["until"] < moments[5]
 
     assert run("labels set job=7 host-1-1-0")[0] == 0  # the number is used again
-    assert nodes[1].between(["job=7"], during="job=7").hosts == 1
+    assert (again := nodes[1].between(["job=7"], during="job=7")).hosts == 1
+    assert "also set and removed before" in again.answer and "also set" not in whole["answer"]
     assert nodes[1].between(["job=7"], str(moments[1]), str(moments[6])).hosts == 3
     assert run(f"between job=7 --since {moments[5]} --until {moments[6]}")[0] == 2
     assert run("between --during job=8") == (2, "no host has or had the label job=8")

@@ -43,6 +43,7 @@ class Scene:
         ] = {}  # of the last traffic on a link or a port; by default 0, unless it has a notice
         self.suspects: list[Suspect] = []
         self.in_maintenance: list[str] = []
+        self.unmeasured: list[str] = []  # the switches whose hosts' ports have no bound
         self.labelled: dict[str, list[str]] = {}
 
     def alert(self, switch: str, state: str = "firing", at: float = 0, **fields: object) -> AlertEvent:
@@ -69,8 +70,9 @@ class Scene:
         floors = np.full(len(self.fabric), 0.0005, np.float32)
         shown = np.where(np.isin(self.fabric.names, [*self.alerts.open]), Reason.alert_open, reasons).astype(np.uint8)
         shown[np.isin(self.fabric.names, self.in_maintenance) & (shown != Reason.alert_open)] = Reason.maintenance
+        port_floors = np.where(np.isin(self.fabric.names, self.unmeasured), np.float32(1), 8 * floors)
         view = Coverage(
-            shown, floors, [*self.notices], port_floors=8 * floors, own_reasons=reasons, suspects=self.suspects
+            shown, floors, [*self.notices], port_floors=port_floors, own_reasons=reasons, suspects=self.suspects
         )
         dead = {name: np.inf for name in self.alerts.open if self.alerts.last[name].claim.kind == "down"}
         view = with_traffic(view, self.wiring, dead | self.ages_s)

@@ -16,7 +16,7 @@ from hopsight.repair.recorder import Recorder
 from tests.repair.conftest import Scene
 from tests.repair.test_between import Store, now, past, watch
 from tests.repair.test_drains import check
-from tests.repair.test_servers_ports import verdict_with_no_loss
+from tests.repair.test_servers_ports import planned
 
 Switches = dict[str, list[str]]
 UNDERLAY = "fleets/underlay.yaml"
@@ -127,6 +127,7 @@ def test_no_drain_of_a_switch_with_no_listed_host_is_safe(tmp_path):
 
 def test_a_core_that_joins_the_racks_may_be_drained_while_another_is_left(tmp_path):
     scene = wired(tmp_path, buildings(joined=(), cores=("core1", "core2")))
+    scene.unmeasured = ["core1", "core2"]  # they have no port to measure
     assert [check(scene, it).verdict for it in ("core1", "a-spine1", "core*")] == ["safe", "safe", "unsafe"]
 
 
@@ -143,7 +144,7 @@ def test_the_ports_of_a_server_with_only_ipv6_are_parts_like_any_other(tmp_path)
     )
     scene = wired(tmp_path, switches, (4, 6), **own)
     assert [check(scene, it).verdict for it in ("tor3:Ethernet2", "tor3:Ethernet[2-3]")] == ["safe", "unsafe"]
-    assert verdict_with_no_loss(scene, "app") in ("passed", "unknown")
+    assert [leg.name for leg in planned(scene, "app").legs if leg.name] == ["tor3:app"]
     places = exposed_places(scene.alert("tor3", peer="db", interface="Ethernet2"), scene.wiring)
     assert [scene.wiring.hosts[host] for host in scene.wiring.hosts_behind(places)[0]] == ["db"]
 

@@ -73,7 +73,7 @@ class Delays:
                 own = np.array([number.get(name, NONE) for name in racks[report.first_rack :][: len(report.p50_s)]])
                 carry(own, report.p50_s, table[0])
                 carry(own, report.p99_s, table[1])
-        # Replies that take over a second are not timed, so such a rack's figures would be those of its quickest hosts.
+        # The latest replies are not timed, so such a rack's figures would be those of its quickest hosts.
         overloaded = {notice.switch for notice in picture.notices if notice.kind == "hosts_overloaded"}
         table[:, [number[name] for name in overloaded & number.keys()]] = np.nan
         return table

@@ -289,8 +289,8 @@ class _Drain:
                 return f"no probe shows that the other leg of each bond is up, as of {by_its_host(leg).peer}"
         if lost := self._leaving_a_fabric():
             return "{} would have no port left in the fabric of {}, for which its others may not stand in".format(*lost)
-        if lost := self._leaving_a_family():
-            return "{} would keep no port that is seen to work and has an IPv{} address".format(*lost)
+        if family := self._leaving_a_family():
+            return "{} would keep no port that is seen to work and has an IPv{} address".format(*family)
         if not self._parts.carrying(self._since).any():
             return "no link is seen to carry traffic, as just after a pause, or while analyzers await their upgrade"
         for switch in self._short_of_links(self._seen):

@@ -5,7 +5,7 @@ from collections import defaultdict
 
 import numpy as np
 
-from hopsight.topology.addresses import families_of, has_family
+from hopsight.topology.addresses import FAMILIES, families_of, has_family
 from hopsight.topology.cabling import Cabling
 
 
@@ -27,7 +27,7 @@ def _digest(words: list[str]) -> bytes:
 
 def _further_ties(cabling: Cabling, joins_racks: np.ndarray) -> dict[str, list[str]]:
     """Words for each switch's links that are not probed, for its ways to other buildings, and for its hosts that are
-    probed in IPv6. A way between two buildings may cross a third, so the ends of each such link answer for all."""
+    probed in both families. A way between two buildings may cross a third, so the ends of each such link answer for all."""
     fabric, names, found = cabling.fabric, cabling.fabric.names, defaultdict[str, list[str]](list)
     for switch, peer in zip(fabric.unprobed_switches, fabric.unprobed_peers, strict=True):
         found[switch].append(f"not probed: {peer}")
@@ -37,8 +37,11 @@ def _further_ties(cabling: Cabling, joins_racks: np.ndarray) -> dict[str, list[s
     of_all = _digest([word for link in sorted(links) for word in link]).hex()
     for switch in np.unique(ends).tolist():
         found[names[switch]].append(f"between buildings: {of_all}")
-    if 6 in (families := families_of(fabric)):
-        has_ipv4 = has_family(fabric, fabric.nic_address, 4) & (4 in families)
-        for nic in np.flatnonzero(has_family(fabric, fabric.nic_address, 6) & has_ipv4).tolist():
-            found[names[fabric.nic_switch[nic]]].append(f"in both families: {fabric.nic_host[nic]}")
+    if families_of(fabric) == FAMILIES:
+        has_both = has_family(fabric, fabric.nic_address, 4) & has_family(fabric, fabric.nic_address, 6)
+        tors = np.unique(fabric.nic_switch[has_both])
+        for tor in tors.tolist():
+            found[names[tor]].append("in both families")
+        for nic in np.flatnonzero(~has_both & np.isin(fabric.nic_switch, tors)).tolist():
+            found[names[fabric.nic_switch[nic]]].append(f"in one family: {fabric.nic_host[nic]}")
     return found

@@ -52,6 +52,11 @@ def life_of(history: LabelHistory) -> tuple[float, float] | None:
     return (history.changes[-1].began, history.changes[-1].at) if history.changes else None
 
 
+def was_set_before(history: LabelHistory, start: float) -> bool:
+    """Whether the label had an earlier life, as a requeued job's has."""
+    return any(change.began < start for change in history.changes)
+
+
 def as_during(known: Labels, histories: Mapping[str, LabelHistory], span: tuple[float, float]) -> Labels:
     """The labels, each with all the hosts that had it at any time in the span. The other labels stay as they are
     now."""

@@ -27,7 +27,8 @@ def relied_on(
     picture, wiring, first_tor = parts.picture, parts.wiring, parts.wiring.fabric.first_tor
     is_fit = np.isin(picture.reasons, [*HEALTHY_ON_LINKS, Reason.alert_open])
     is_fit &= np.isin(picture.own_reasons, HEALTHY_ON_LINKS)
-    is_fit[first_tor:] = ((picture.floors()[1] < 1) & _serve_their_hosts(parts))[first_tor:]
+    is_tor = (np.arange(len(is_fit)) >= first_tor) & ~wiring.fabric.is_empty_rack  # a core is numbered among those
+    is_fit[is_tor] = ((picture.floors()[1] < 1) & _serve_their_hosts(parts))[is_tor]
     is_so = is_sound & parts.carrying(since, unmirrored_too=~loses_uplinks)
     is_so[: len(is_fit)] &= is_fit & parts.is_in_sight
     if picture.restricted:  # a ToR's measure leaves out the ports that are probed less

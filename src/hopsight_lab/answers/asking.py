@@ -1,7 +1,7 @@
 """Asks a simulated night's questions, and holds each reassuring answer against the truth."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from random import Random
@@ -10,7 +10,7 @@ from typing import NamedTuple
 from hopsight.repair.wiring import NotFound
 from hopsight.status.coverage import Picture
 from hopsight_lab.answers.desk import Desk
-from hopsight_lab.answers.draw import DURATION_S, draw
+from hopsight_lab.answers.draw import DURATION_S, Draw, draw
 from hopsight_lab.answers.truth import Part, Truth, part
 from hopsight_lab.sim.simulation import ZERO
 
@@ -32,8 +32,8 @@ class Answer(NamedTuple):
     why_false: str | None  # only a reassuring verdict is judged
 
 
-def answers_of(seed: int, files: Sequence[Path]) -> list[Answer]:
-    night = _Night(seed, files)
+def answers_of(seed: int, files: Sequence[Path], drawing: Callable[[int, Sequence[Path]], Draw] = draw) -> list[Answer]:
+    night = _Night(seed, drawing(seed, files))
     night.desk.run(night.watch)
     return night.answers
 
@@ -41,8 +41,8 @@ def answers_of(seed: int, files: Sequence[Path]) -> list[Answer]:
 class _Night:
     """One simulated night, whose questions depend on the seed alone, so that two versions get the same."""
 
-    def __init__(self, seed: int, files: Sequence[Path]) -> None:
-        self._seed, self._drawn, self._chance = seed, draw(seed, files), Random(f"questions {seed}")
+    def __init__(self, seed: int, drawn: Draw) -> None:
+        self._seed, self._drawn, self._chance = seed, drawn, Random(f"questions {seed}")
         self.desk, self._truth = Desk(self._drawn.scenario), Truth(self._drawn)
         self._changes = sorted(self._drawn.changes, key=lambda change: change.at)
         self._drains: list[tuple[float, list[str], bool]] = []  # that await their answers; and whether to reserve
@@ -104,17 +104,20 @@ class _Night:
         return self._chance.choice(self._drawn.near if self._chance.random() < 0.75 else self._truth.racks)
 
     def _link(self) -> str:
-        return f"{(switch := self._switch())}:{self._chance.choice(self._truth.linked(switch))}"
+        while not (peers := self._truth.linked(switch := self._switch())):
+            pass  # a bare rail has none
+        return f"{switch}:{self._chance.choice(peers)}"
 
     def _port(self) -> str:
-        tor = self._drawn.near[0]
-        return f"{tor}:{self._chance.choice([host for host, own in self._truth.switches_of.items() if tor in own])}"
+        """One of the rack's ports; or a link, if it has no host."""
+        hosts = [host for host, own in self._truth.switches_of.items() if self._drawn.near[0] in own]
+        return f"{self._drawn.near[0]}:{self._chance.choice(hosts)}" if hosts else self._link()
 
     def _any_part(self) -> str:
         return self._chance.choice([self._link] * 5 + [self._switch] * 3 + [self._port])()
 
     def _any_hosts(self) -> str:
-        host = self._chance.choice([*self._truth.switches_of])
+        host = self._chance.choice([*self._truth.switches_of] or self._drawn.near)
         return self._chance.choice([host, host, host[:-3] + "*", self._port().partition(":")[2], self._drawn.near[0]])
 
 

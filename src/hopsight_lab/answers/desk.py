@@ -12,6 +12,7 @@ from hopsight.cluster.messages import LedgerClient
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.repairs.stretch import SWITCH
 from hopsight.ledger.repairs.timeline import TimelineStore
+from hopsight.plan.classes import class_names
 from hopsight.prober.prober import Prober
 from hopsight.repair import between, drains, happenings, verify_doubts
 from hopsight.repair.absences import absences, mitigations
@@ -110,7 +111,7 @@ class Desk(Simulation):
         return UNKNOWN
 
     def _judged(self, due: Verification, tables: list[np.ndarray], doubts: verify_doubts.Doubts) -> VerifyReport:
-        return judge(due, tables, [*self.site.probing.classes], doubts)
+        return judge(due, tables, class_names(self.site.probing, self.site.fabric), doubts)
 
     def _besides_alerts(self, since: float) -> Any:
         return happenings.of_picture(self._picture, self.works, since, self._now)

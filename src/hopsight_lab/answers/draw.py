@@ -13,6 +13,7 @@ DURATION_S = 44
 SOUND_EVERY = 5  # seeds: nothing goes wrong in those
 CLOS = {"pods": 3, "tors_per_pod": 2, "leaves_per_pod": 2, "spines_per_plane": 2, "borders": 2, "hosts_per_tor": 6}
 SHAPES = CLOS, CLOS | {"nics_per_host": 2, "mirror_egress": False}, CLOS | {"levels": 2}, CLOS | {"tors_per_pod": 3}
+IN_FAMILIES = {"ipv6-alone": CLOS | {"families": [6]}, "dual-stack": CLOS | {"families": [4, 6]}}
 NOISE = {"loss": 2e-6, "mirror_loss": 0.01, "mirror_delay_ms": (5, 800)}
 
 
@@ -31,7 +32,7 @@ def draw(seed: int, files: Sequence[Path]) -> Draw:
     wirings: dict[str, Any] = {file.stem: {"file": file} for file in sorted(files)}
     wirings |= zip(("clos", "two-nics-no-egress", "two-levels", "cells-and-changes"), SHAPES, strict=True)
     name = [*wirings][seed % len(wirings)]
-    fields = {"seed": seed, "duration": DURATION_S, "fabric": wirings[name], "noise": NOISE, "record": {"sample": 1009}}
+    fields = _fields(seed, wirings[name])
     if wirings[name] is SHAPES[-1]:
         churn = None if is_sound else {"host_every": 7, "switch_every": 18}
         fields |= {"probing": {"cell_size": 6}, "topology_churn": churn}
@@ -46,17 +47,43 @@ def draw(seed: int, files: Sequence[Path]) -> Draw:
     return Draw(name, scenario, troubles.changes, troubles.near, is_sound)
 
 
+def draw_fleet(seed: int, files: Sequence[Path]) -> Draw:
+    """The same for wirings with several buildings, fabrics or families, or with switches that have no host. There a
+    link that is dead may look shut, so those are drawn too."""
+    chance, is_sound = Random(f"fleet answers {seed}"), seed % SOUND_EVERY == 0
+    wirings: dict[str, Any] = {file.stem: {"file": file} for file in sorted(files)} | IN_FAMILIES
+    fields = _fields(seed, wirings[name := [*wirings][seed % len(wirings)]])
+    troubles = _Troubles(Scenario.model_validate(fields), chance, is_wide=True)
+    if not is_sound:
+        troubles.add_death(has_families=name == "dual-stack")
+        for add, share in ((troubles.add_outage, 0.3), (troubles.add_blind_spot, 0.3), (troubles.add_fault, 0.3)):
+            if chance.random() < share:
+                add()
+    return Draw(
+        name, Scenario.model_validate(fields | {"events": troubles.events}), troubles.changes, troubles.near, is_sound
+    )
+
+
+def _fields(seed: int, fabric: dict[str, Any]) -> dict[str, Any]:
+    return {"seed": seed, "duration": DURATION_S, "fabric": fabric, "noise": NOISE, "record": {"sample": 1009}}
+
+
 class _Troubles:
-    def __init__(self, scenario: Scenario, chance: Random) -> None:
+    def __init__(self, scenario: Scenario, chance: Random, is_wide: bool = False) -> None:
+        """If `is_wide`, the links that no probe for a host crosses get most of the troubles."""
         topology, self._chance, self._machines = topology_of(scenario), chance, scenario.cluster.names()
         ports = {switch.name: switch.ports for switch in topology.switches}
         racks = [
             name for name in ports if scenario.fabric.tier_of(name) == "tor" and topology.hosts.keys() & ports[name]
         ]
+        racks = [name for name in racks if scenario.fabric.linked(name)]  # a bare rail has no link to trouble
+        racks = racks or [name for name in ports if scenario.fabric.tier_of(name) == "tor"]
         self._tor, linked = chance.choice(racks), scenario.fabric.linked
         self._hosts = [peer for peer in ports[self._tor] if peer in topology.hosts]
         self._above = sorted(linked(self._tor))
         further = [(upper, chance.choice(sorted(linked(upper)))) for upper in self._above]
+        if is_wide:
+            further += [(upper, far) for upper in self._above for far in linked(upper) if far not in racks] * 3
         self._links = [(upper, self._tor) for upper in self._above] * 2 + further
         self.near = [*dict.fromkeys([self._tor, *self._above, *(far for _, far in further)])]
         self.events: list[dict[str, Any]] = []
@@ -67,8 +94,8 @@ class _Troubles:
         link = dict(zip(("switch", "peer"), choice(self._links), strict=True))
         kinds = [("link_down", link)] * 4 + [
             (choice(["switch_off", "switch_down"]), {"switch": choice([self._tor, *self._above])}),
-            ("host_off", choice([{"host": choice(self._hosts)}, {"rack": self._tor}])),
         ]
+        kinds += [("host_off", choice([{"host": choice(self._hosts)}, {"rack": self._tor}]))] if self._hosts else []
         self._add(*choice(kinds))
 
     def add_blind_spot(self) -> None:
@@ -84,16 +111,31 @@ class _Troubles:
             (choice(["kill", "pause", "cut"]), {"process": machine}),
             ("rule", {}),
             ("rule", {"rack": self._tor}),
-            ("rule", {"host": choice(self._hosts)}),
         ]
+        kinds = [*kinds, ("rule", {"host": choice(self._hosts)})] if self._hosts else kinds[:3] + kinds[5:7]
         self._add(*choice(kinds))
+
+    def add_death(self, has_families: bool) -> None:
+        """A link or a switch drops everything while it stays up and routed: both ways or one, and perhaps in only one
+        family. Half of them have been lossy before, and so have an alert."""
+        chance, (upper, lower) = self._chance, self._chance.choice(self._links)
+        is_switch, was_lossy = chance.random() < 0.25, chance.random() < 0.5
+        ways = chance.sample([{"switch": upper, "peer": lower}, {"switch": lower, "peer": upper}], chance.randint(1, 2))
+        family = {"family": chance.choice([None, 4, 6])} if has_families else {}
+        if was_lossy:
+            place = {"switch": upper} if is_switch else ways[0] | {"stage": "egress"}
+            self.events.append({"at": chance.uniform(0, 3), "kind": "loss", "rate": 0.03} | place)
+        at = {"at": chance.uniform(10, 16) if was_lossy else chance.uniform(2, 14)}
+        deaths = [way | family | {"kind": "loss", "rate": 1, "stage": "egress"} for way in ways]
+        self.events += [at | death for death in ([{"kind": "switch_down", "switch": upper}] if is_switch else deaths)]
 
     def add_fault(self) -> None:
         """Adds a fault. Half of the faults are later taken out of service, wholly or in part."""
         chance, (upper, lower) = self._chance, self._chance.choice(self._links)
         link, switch = {"switch": upper, "peer": lower}, {"switch": upper}
         full_size = link | {"rate": 1, "min_bytes": 1490, "direction": "up"}
-        place = chance.choice([link, link, switch, switch, {"switch": self._tor, "peer": self._hosts[0]}, full_size])
+        port = {"switch": self._tor, "peer": self._hosts[0]} if self._hosts else link
+        place = chance.choice([link, link, switch, switch, port, full_size])
         self.events.append({"at": chance.uniform(0, 6), "kind": "loss", "rate": 0.02, **place})  # type: ignore[dict-item]
         if chance.random() < 0.5:
             self._add(

@@ -49,7 +49,7 @@ class Director:
         spare = min(SPARE_WORKERS, len(os.sched_getaffinity(0)) // (2 * len(probers)))
         if nics_each > BUSY_NICS:
             spare = min(BUSY_WORKERS, 2 * len(os.sched_getaffinity(0)) // (3 * len(probers)))
-        each = workers_per_prober or max(spare, math.ceil(nics_each / NICS_PER_WORKER))
+        each = workers_per_prober or max(1, spare, math.ceil(nics_each / NICS_PER_WORKER))
         on_veths = any(prober.uplinks for prober in config.probers.values())
         each = (workers_per_prober or workers_for(scenario)) if on_veths else each
         self._scenario, self._nics = scenario, len(fabric.nic_host)

@@ -4,11 +4,12 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from itertools import chain
 
 from prometheus_client.core import Metric, UnknownMetricFamily
 
 from hopsight.topology.fabric import Fabric
-from hopsight_lab.network.port_model import Event, Port, PortModel
+from hopsight_lab.network.port_model import PACKETS_PER_S, Event, Port, PortModel
 
 PREFIX, LABELS = "interfaces_interface_state_", ["source", "interface_name"]
 GNMI_PORT = 6030
@@ -30,8 +31,9 @@ class Exporter:
             "admin_status": ["admin_status"],
             "counters_out_discards": [],
             "counters_in_fcs_errors": [],
+            "counters_in_unicast_pkts": [],
         }
-        oper, admin, discards, errors = families = [
+        oper, admin, discards, errors, received = families = [
             UnknownMetricFamily(PREFIX + name, name, labels=LABELS + more) for name, more in names.items()
         ]
         for port in (port for switch, ports in self._model.ports.items() if switch not in off for port in ports):
@@ -40,10 +42,13 @@ class Exporter:
             admin.add_metric([*labels, "DOWN" if not_up.get(port) == "shut" else "UP"], 1)
             discards.add_metric(labels, int(self._counts["discards", port]))
             errors.add_metric(labels, int(self._counts["fcs_errors", port]))
+            received.add_metric(labels, int(self._counts["received", port]))
         yield from families
 
     def _count(self, events: list[Event]) -> None:
         with self._lock:
             before, self._read_at = self._read_at, time.monotonic()
-            for counter, rate in self._model.rates(events).items():
+            not_up, ports = self._model.not_up(events), chain(*self._model.ports.values())
+            rates = {("received", port): float(PACKETS_PER_S) for port in ports if port not in not_up}
+            for counter, rate in (rates | self._model.rates(events)).items():
                 self._counts[counter] += rate * (self._read_at - before)

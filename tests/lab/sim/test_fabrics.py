@@ -6,6 +6,7 @@ import pytest
 import yaml
 
 from hopsight.topology.containerlab import import_containerlab
+from hopsight_lab.answers.desk import Desk
 from hopsight_lab.record.record import Record
 from hopsight_lab.scenario.schema import Scenario
 from hopsight_lab.sim.campaigns import draw_scenario
@@ -161,3 +162,20 @@ def test_a_pause_on_a_link_between_buildings_is_named() -> None:
     fields = {"seed": 1, "duration": 14, "fabric": {"wiring": wiring_of("two-buildings")}, "events": [storm]}
     simulation = Simulation(Scenario.model_validate(fields | {"classes": ["default", "storage"], "lossless": True}))
     assert any(reading.pauses for reading in simulation.run(until=14).coverage), "no pause was named"
+
+
+@pytest.mark.parametrize(("near", "far"), [("spine1", "leaf2"), ("leaf2", "spine1")], ids=["down", "up"])
+def test_an_underlays_link_that_is_dead_one_way_gets_its_notice_and_is_no_path(near, far) -> None:
+    event = {"at": 6, "kind": "loss", "rate": 1, "switch": near, "peer": far, "stage": "egress", "expect": "either"}
+    fields = {"seed": 1, "duration": 30, "fabric": {"wiring": wiring_of("underlay")}, "events": [event]}
+    desk, verdicts, notices = Desk(Scenario.model_validate(fields)), {}, {}
+
+    def watch(at: float, picture) -> None:
+        desk.look(at, picture)
+        if at in (5, 10, 20, 28):
+            verdicts[at] = (report := desk.drain(["spine2:leaf2"], at - 3)) and report.verdict
+            notices[at] = [(it.kind, it.switch, it.peer) for it in picture.notices]
+
+    desk.run(watch)
+    assert [verdicts[at] == "safe" for at in (5, 10, 20, 28)] == [True, False, False, False]
+    assert notices[20] == notices[28] == [("unreachable", "spine1", "leaf2")]

@@ -5,8 +5,10 @@ from pathlib import Path
 import pytest
 
 from hopsight_lab.answers.asking import answers_of
+from hopsight_lab.answers.draw import draw_fleet
 
-FILES = [*(Path(__file__).parents[3] / "drills" / "topologies").glob("*.yaml")]
+TOPOLOGIES = Path(__file__).parents[3] / "drills" / "topologies"
+FILES, FLEETS = ([*folder.glob("*.yaml")] for folder in (TOPOLOGIES, TOPOLOGIES / "fleets"))
 
 
 @pytest.mark.parametrize("seed", [*range(16), 54, 66])
@@ -16,3 +18,9 @@ def test_no_answer_reassures_falsely_and_a_sound_fabric_gets_its_yeses(seed):
     if answers[0].is_sound:
         assert {"safe", "clear", "passed"} <= {answer.verdict for answer in answers}
         assert not [answer for answer in answers if "seen" in answer.text and answer.question == "drain-check"]
+
+
+@pytest.mark.parametrize("seed", range(1, 8))
+def test_no_answer_reassures_falsely_beside_a_dead_part_of_a_fleet(seed):
+    answers = answers_of(seed, FLEETS, draw_fleet)
+    assert len(answers) > 50 and not [answer for answer in answers if answer.why_false]

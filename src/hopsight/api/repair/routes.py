@@ -173,7 +173,10 @@ def is_it_the_network(
         return between.at_present(known, chosen, picture, alerts, node.repairs.at_present(picture, now), now)
     paths = Paths(known.wiring, chosen.hosts, chosen.uppers, chosen.unprobed)
     seen = node.repairs.seen_in(known.wiring, paths.switches | paths.hosts, span, paths.meets)
-    return between.answer(known, chosen, paths, seen, span, is_stale=False)
+    report = between.answer(known, chosen, paths, seen, span, is_stale=False)
+    if during and past_labels.was_set_before(node.repairs.label_store.histories([during])[during], span[0]):
+        report.answer += f" {during} was also set and removed before this span: ask about that time with `since`."
+    return report
 
 
 def _span_of_label(node: ApiNode, name: str) -> tuple[float, float]:
