@@ -20,8 +20,9 @@ from hopsight.repair.side_drains import SideDrain
 from hopsight.repair.unprobed_drains import UnprobedDrain
 from hopsight.repair.wiring import Place, by_its_host
 from hopsight.status.wording import counted, listed, percent
-from hopsight.topology.addresses import FAMILIES, has_family
+from hopsight.topology.addresses import has_family
 from hopsight.topology.domains import domains_of
+from hopsight.topology.dual_stack import FAMILIES
 from hopsight.topology.tiers import Tiers, tiers_of
 
 MOST_RACKS, MOST_NAMES = 20, 200

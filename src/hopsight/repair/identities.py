@@ -5,8 +5,9 @@ from collections import defaultdict
 
 import numpy as np
 
-from hopsight.topology.addresses import FAMILIES, families_of, has_family
+from hopsight.topology.addresses import families_of, has_family
 from hopsight.topology.cabling import Cabling
+from hopsight.topology.dual_stack import FAMILIES
 
 
 def identities_of(cabling: Cabling, joins_racks: np.ndarray) -> np.ndarray:
@@ -27,7 +28,7 @@ def _digest(words: list[str]) -> bytes:
 
 def _further_ties(cabling: Cabling, joins_racks: np.ndarray) -> dict[str, list[str]]:
     """Words for each switch's links that are not probed, for its ways to other buildings, and for its hosts that are
-    probed in both families. A way between two buildings may cross a third, so the ends of each such link answer for all."""
+    probed in both families. A way between buildings may cross others, so each end of such a link stands for all."""
     fabric, names, found = cabling.fabric, cabling.fabric.names, defaultdict[str, list[str]](list)
     for switch, peer in zip(fabric.unprobed_switches, fabric.unprobed_peers, strict=True):
         found[switch].append(f"not probed: {peer}")
