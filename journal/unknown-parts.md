@@ -1,0 +1,27 @@
+# Passing nothing is not being out of service
+
+A part is out of service only if probes that are routed to hosts are seen to go round it. Anything else that passes nothing is unknown: it is no path, and it may be in use.
+The same holds for a switch behind which the topology lists nothing, and for a link state that is missing, frozen or unreadable.
+This follows [what is known of a part](known-parts.md), whose three states were right, and whose inputs had since gained new meanings.
+
+**The problem.** Links between buildings and underlays reused the notice `unreachable` for "shut or dead". Each reader had its own list of exceptions to "that notice means shut", and each list lacked one.
+See [SAFE12](bugs/SAFE12.md) to [SAFE24](bugs/SAFE24.md).
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| Is a part that passes nothing out? | A new kind of notice; or ask the topology whether a routed probe can cross it. | The topology. Stored timelines and the views of older nodes keep their meaning. |
+| What was a past span's topology? | Decode each earlier topology and find its paths; or widen what makes a switch "wired alike". | The second. A fleet whose hosts keep changing has hundreds of versions in a day. The price is `unknown` where the first could have said `maybe`. |
+| How fresh is a scraped link state? | The scrape's time; the exporter's timestamp; a counter that moved. | Either of the last two. A counter that moved between the last two scrapes is not enough, since it may have moved before the question. |
+| Does a member with no LACP state carry? | Yes, as a plain link; never; only if it receives frames. | Unknown by default, and by its frames with `lacp: false`. A stored topology does not say which parallel links are port channels. |
+
+## Measured
+
+`python benchmarks/reassurance.py 0 35 --fleets` draws two buildings, halls with a core, border leaves, an underlay, a front and back end, IPv6 alone and dual stack.
+In each troubled night a link or a switch drops everything while it stays up: both ways or one, and on dual stack perhaps in one family.
+
+It does not ask about past spans, and has no sick gNMI or changes of topology. Hand-built tests cover those, and the nights without `--fleets` have one changing topology.
+
+## Wrong guesses
+
+- That marking both ends of a changed link as rewired is enough. Once a link is gone, today's paths no longer cross its ends.
+- That the lab's truth could be used as it was. It took a dead switch for one that routing goes round, which is the very mistake that was to be found.
