@@ -166,7 +166,15 @@ def test_a_pause_on_a_link_between_buildings_is_named() -> None:
 
 @pytest.mark.parametrize(("near", "far"), [("spine1", "leaf2"), ("leaf2", "spine1")], ids=["down", "up"])
 def test_an_underlays_link_that_is_dead_one_way_gets_its_notice_and_is_no_path(near, far) -> None:
-    event = {"at": 6, "kind": "loss", "rate": 1, "switch": near, "peer": far, "stage": "egress", "expect": "either"}
+    event = {
+        "at": 6,
+        "kind": "loss",
+        "rate": 1,
+        "switch": near,
+        "peer": far,
+        "stage": "egress",
+        "expect": "not_healthy",
+    }
     fields = {"seed": 1, "duration": 30, "fabric": {"wiring": wiring_of("underlay")}, "events": [event]}
     desk, verdicts, notices = Desk(Scenario.model_validate(fields)), {}, {}
 
@@ -176,6 +184,7 @@ def test_an_underlays_link_that_is_dead_one_way_gets_its_notice_and_is_no_path(n
             verdicts[at] = (report := desk.drain(["spine2:leaf2"], at - 3)) and report.verdict
             notices[at] = [(it.kind, it.switch, it.peer) for it in picture.notices]
 
-    desk.run(watch)
+    record = desk.run(watch)
+    assert all({"spine1", "leaf2"} <= reading.not_healthy for reading in record.coverage if 16 <= reading.seen_at <= 30)
     assert [verdicts[at] == "safe" for at in (5, 10, 20, 28)] == [True, False, False, False]
     assert notices[20] == notices[28] == [("unreachable", "spine1", "leaf2")]

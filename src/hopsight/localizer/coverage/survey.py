@@ -216,6 +216,7 @@ class Surveyor:
             ),
             (Reason.masked, np.flatnonzero(now - self._damaged_at[: len(fabric)] < ACTIVE_S)),
             (Reason.last_hop_loss, np.array(losing, int)),
+            (Reason.loss_not_located, self._unreachable.ends_of_one_way_links(notices, now)),
         ]
 
     def _handed_over(self, now: float) -> np.ndarray:

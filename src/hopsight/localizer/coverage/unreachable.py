@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from hopsight.base.records import Notice
 from hopsight.localizer.coverage.traffic import Traffic
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.mirrors import ANY_COPY
@@ -33,6 +34,17 @@ class Unreachable:
         evidence.forward_uncopied = np.flatnonzero(self._traffic.may_forward_uncopied(now)).tolist()
         self.switches.difference_update(evidence.forward_uncopied)
         return sorted(self.switches)
+
+    def ends_of_one_way_links(self, notices: Iterable[Notice], now: float) -> np.ndarray:
+        """Both ends of each `unreachable` link that still passes loopbacks one way. A shut link passes none, so this
+        one is faulty, and neither end is healthy."""
+        graph, number, ends = self._site.graph, self._site.fabric.number, list[int]()
+        for notice in (it for it in notices if it.kind == "unreachable" and it.peer in number):
+            upper, lower = number[notice.switch], number[str(notice.peer)]
+            ports = [port for port in ports_of(graph, upper) if graph.peer[port] == lower]
+            passed_at = self._evidence.links.table["passed_at"][[*ports, *graph.far_port[ports]]]
+            ends += [upper, lower] * bool(passed_at.max(initial=-np.inf) > now - SILENT_S)
+        return np.array(ends, int)
 
     def _would_show_dying(self, node: int, now: float) -> bool:
         """Whether probes that died on their way to the switch would have been seen. A switch is off, and not dead, if
