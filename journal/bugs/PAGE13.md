@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/repair/gnmi/test_power.py::test_an_alert_is_let_go_by_the_clock_though_no_notifier_asks_and_a_later_restart_does_not_hold_it`, `tests/notify/test_last_known.py::test_no_page_waits_for_a_ledger_that_is_known_to_be_away`
+- **Test:** `tests/notify/test_last_known.py::test_gnmi_reviews_the_unconfirmed_alerts_too`, `tests/notify/test_last_known.py::test_no_page_waits_for_a_ledger_that_is_known_to_be_away`
 - **Found by:** an independent test of the clients and connectors, and a review
 
 **How it showed.** A dead ToR was paged up to 9 s after its event, with every cause. A ToR that was switched off was paged too.
@@ -11,4 +11,4 @@
 
 **Fix.** gNMI reviews confirmed and unconfirmed alerts alike. The notifier asks the ledger only if the tracker has read it since the last failure, and wakes at each new event. In one run five such pages came 2.0 to 3.5 s after their events.
 
-**Cost.** A switch that comes back from being off during an outage is paged 30 s later even if it forwards, since no view of coverage reaches the api nodes then.
+**Cost.** A switch that comes back from being off during an outage is paged 30 s later even if it forwards, since no view of coverage reaches the api nodes then: see [PAGE25](PAGE25.md).

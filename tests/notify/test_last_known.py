@@ -10,15 +10,17 @@ from types import SimpleNamespace
 import httpx
 import pytest
 
-from hopsight.base.config import Alertmanager, Notify
+from hopsight.base.config import Alertmanager, Notify, Probing
 from hopsight.base.records import AlertEvent
-from hopsight.ledger.alerts.state import AlertState
+from hopsight.base.repairs import Work
+from hopsight.ledger.alerts.state import WITHOUT_LEDGER, AlertState
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.lineage import Generation, Lineage
 from hopsight.notify import alertmanager
 from hopsight.notify.notifier import Undelivered
 from hopsight.notify.posted import FAULT, PAUSED, key_of, timestamp, unix_s
 from hopsight.repair import keeper
+from hopsight.repair.held_back import is_held_back
 from hopsight.status.tracker import Tracker
 from tests.repair.conftest import Scene
 
@@ -154,6 +156,16 @@ def test_a_confirmed_alert_is_paged_without_a_quorum_and_only_once(site, why):
     assert site.pages() == ["firing"]
 
 
+def test_a_page_that_waited_for_its_switchs_events_to_be_handed_over_is_not_taken_for_an_ended_one(site):
+    site.run(3, node := Node(site))
+    site.append()
+    site.unconfirmed.append(site.scene.alerts.last[TOR].last.model_copy(update={"seq": 2, "state": "updated"}))
+    site.run(1, node)
+    site.has_quorum = False
+    site.run(2, node)
+    assert site.pages() == ["firing"]
+
+
 def test_a_peer_that_restarts_in_an_outage_gets_its_open_pages_back(site):
     site.append()
     site.run(3, node := Node(site))
@@ -262,6 +274,23 @@ def test_the_warning_for_a_pause_does_not_lapse_in_an_outage(site):
     site.has_quorum = False
     site.run(200, node)
     assert site.pages(PAUSED) == ["firing"]
+
+
+def test_a_links_maintenance_holds_an_unconfirmed_alert_at_a_node_that_has_missed_events():
+    scene, work = Scene(), Work(switch="leaf-0-0", peer=TOR, by="ada", at=50, since=50, after_event=7)
+    scene.alert("leaf-0-0", at=60, peer=TOR, note=WITHOUT_LEDGER)
+    assert is_held_back(scene.alerts.last["leaf-0-0"], scene.wiring, [work])
+
+
+def test_gnmi_reviews_the_unconfirmed_alerts_too():
+    scene, reviewed = Scene(), []
+    scene.alert(TOR)
+    tracker = SimpleNamespace(fabric=scene.fabric, alerts=AlertState(), picture=lambda: scene.picture)
+    config = SimpleNamespace(probing=Probing(), repair=SimpleNamespace(prometheus=None))
+    gnmi = SimpleNamespace(feed=None, review_power=lambda alerts, *_: reviewed.extend(alerts.open))
+    ledger = SimpleNamespace(etcd=None, known_works=None)
+    keeper.RepairKeeper(config, ledger, tracker, "api-0", gnmi, lambda: scene.alerts)._review_power()
+    assert reviewed == [TOR]
 
 
 def test_a_page_waits_for_labels_only_so_long(monkeypatch):

@@ -5,6 +5,7 @@ import pytest
 
 from hopsight.base.config import Alertmanager, Notify
 from hopsight.base.records import Reason
+from hopsight.ledger.client import LedgerUnavailable
 from hopsight.notify import notices
 from hopsight.notify.notice_ends import Sight, Subject
 from hopsight.notify.notices import NoticeNotifier
@@ -72,6 +73,17 @@ class Desk:
             self.held[kind := warning["labels"]["kind"]] = warning
             if warning["endsAt"] < timestamp(self.now + 60):
                 self.resolved.append(self.held.pop(kind)["labels"]["kind"])
+
+
+def test_a_warning_goes_out_though_the_ledger_cannot_store_its_labels(scene, monkeypatch):
+    def refuse(_: list) -> None:
+        raise LedgerUnavailable
+
+    desk = Desk(scene, monkeypatch)
+    desk._notifier._repairs.first_labels = refuse
+    scene.notice("link_shut", "leaf-0-0", "tor-0-0")
+    desk.run(3)
+    assert desk.held.keys() == {"link_shut"}
 
 
 @pytest.mark.parametrize("gap", ["blind", "unseen", "this node restarts too"])

@@ -18,7 +18,6 @@ import threading
 import time
 from collections.abc import Iterable
 from contextlib import suppress
-from typing import Any
 from urllib.parse import quote, urlencode
 
 from hopsight.base.config import Alertmanager, Notify
@@ -149,7 +148,8 @@ class AlertmanagerNotifier(PeerNotifier):
         unsettled = self._unsettled(held, peer_now) if unconfirmed else []
         self._send([*health, *unsettled, *self._routing.dress(faults, alerts), *over])
         self._health.may_have_paged -= {alert["labels"]["alertname"] for alert in over}
-        self._restarts.posted(alerts, are_open, uncleared)
+        unsent = {key for key in are_open - pages.held.keys() if dict(key)["switch"] in doubted}
+        self._restarts.posted(alerts, are_open - (unsent - self._restarts.were_open), uncleared)
         self._routing.store(are_open, alerts)
         if self._owed and len(uncleared) < MOST_CLEARED:
             self._owed.forget_unowed()
@@ -310,15 +310,6 @@ class AlertmanagerNotifier(PeerNotifier):
         peer_now = clock_of(headers)
         self._health.rounded_off_s = min(max(time.time() - peer_now, 0), 1)  # by our clock, as far as the two agree
         return held, peer_now
-
-    def _status(self) -> Any:
-        with suppress(Undelivered, ValueError):  # a proxy may pass only the alerts
-            return json.loads(self._get(f"{self._url.removesuffix('alerts')}status", self._headers)[1])
-
-    def _started_at(self) -> float | None:
-        with suppress(LookupError, TypeError, ValueError):
-            return unix_s(self._status()["uptime"])
-        return None
 
     def _is_ours(self, labels: dict[str, str]) -> bool:
         """Whether an alert is this hopsight's. Another, with other `notify.labels`, may share the peer."""

@@ -135,7 +135,7 @@ class NoticeNotifier(PeerNotifier):
         whys = gnmi.why_out(out.values(), self._repairs.wiring(picture.fabric))
         wanted |= {it: (f"{wanted[it][0]}. {whys[at]}", [at]) for it, at in out.items() if at in whys}
         if {"*", "unreachable"}.isdisjoint(self._settings.muted_notices):
-            for switch, why in gnmi.switched_off(self._tracker.alerts, picture).items():
+            for switch, why in gnmi.switched_off(self._repairs.all_alerts(), picture).items():
                 text = f"{switch}: its alert pages nobody, since by {SOURCE} {why}"
                 wanted[Subject("unreachable", switch)] = text, [Place(switch)]
         return wanted
@@ -183,7 +183,9 @@ class NoticeNotifier(PeerNotifier):
     def _new(self, places: Mapping[Subject, list[Place]], peer_now: float) -> list[tuple[Subject, Posted]]:
         """New warnings, without their words. Each has the labels with which it first went to any peer."""
         new = [(subject, self._warning(subject, places[subject], peer_now)) for subject in places]
-        firsts = self._repairs.first_labels([(self._labels(subject), warning["labels"]) for subject, warning in new])
+        firsts = [warning["labels"] for _, warning in new]
+        with suppress(LedgerUnavailable):  # it may stand in for a page, so it must go out all the same
+            firsts = self._repairs.first_labels([(self._labels(subject), it["labels"]) for subject, it in new])
         return [(subject, warning | {"labels": first}) for (subject, warning), first in zip(new, firsts, strict=True)]
 
     def _warning(self, subject: Subject, places: list[Place], peer_now: float) -> Posted:

@@ -64,7 +64,7 @@ class OwnHealth:
 
     def unseen_s(self, held: list[Posted], peer_now: float) -> float:
         """The most that may have passed since any node saw, by the peer's heartbeat."""
-        return self._beat_age_s(held, peer_now) + self._next_is_late_s
+        return self._beat_age_s(held, peer_now) + self._next_is_late_s + self.request_s
 
     def _beat_age_s(self, held: list[Posted], peer_now: float) -> float:
         ends = (unix_s(alert["endsAt"]) for alert in named(HEARTBEAT, held))

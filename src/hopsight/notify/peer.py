@@ -2,10 +2,12 @@
 
 import json
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from typing import Any
 
 from hopsight.base.config import Alertmanager
 from hopsight.notify.notifier import Caller, Notifier, Undelivered
-from hopsight.notify.posted import Posted
+from hopsight.notify.posted import Posted, unix_s
 from hopsight.security.tokens import bearer
 
 MOST_POST_BYTES = 512 << 10  # chosen: half of what a proxy takes by default, and some hundreds of pages
@@ -36,6 +38,15 @@ class PeerNotifier(Notifier):
         """Posts alerts that count as no delivery."""
         for body in bodies_of(alerts):
             self._call("POST", self._url, self._headers | {"content-type": "application/json"}, body)
+
+    def _status(self) -> Any:
+        with suppress(Undelivered, ValueError):  # a proxy may pass only the alerts
+            return json.loads(self._get(f"{self._url.removesuffix('alerts')}status", self._headers)[1])
+
+    def _started_at(self) -> float | None:
+        with suppress(LookupError, TypeError, ValueError):
+            return unix_s(self._status()["uptime"])
+        return None
 
 
 def endpoint_of(peer: Alertmanager) -> tuple[str, dict[str, str]]:

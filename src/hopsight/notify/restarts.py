@@ -75,7 +75,7 @@ class Restarts:
     def posted(self, alerts: AlertState, are_open: set[Key], cleared: list[str]) -> None:
         """Notes that the peer has had the ledger's word."""
         self._cleared |= {switch: alerts.last[switch].last.seq for switch in cleared}
-        self.were_open, self.ended_there, self._forgotten = are_open, set(), set()
+        self.were_open, self.ended_there, self._forgotten = are_open, set(), self._forgotten & are_open
 
     def posted_from_memory(self, pages: list[Posted]) -> None:
         """Notes that the peer holds those pages, among others."""

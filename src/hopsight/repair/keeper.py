@@ -65,7 +65,7 @@ class RepairKeeper:
         all_alerts: Callable[[], AlertState] | None = None,
     ) -> None:
         """`all_alerts` gives the confirmed and the unconfirmed alerts as one."""
-        self._all_alerts = all_alerts or (lambda: tracker.alerts)
+        self.all_alerts = all_alerts or (lambda: tracker.alerts)
         self._has_labels = False
         self._countdown = Countdown(ledger.etcd, node)
         self._etcd, self._tracker, self._node = ledger.etcd, tracker, node
@@ -236,11 +236,11 @@ class RepairKeeper:
 
     def _review_power(self) -> None:
         if self.gnmi:
-            self.gnmi.review_power(self._all_alerts(), self.wiring(self._tracker.fabric), self._tracker.picture())
+            self.gnmi.review_power(self.all_alerts(), self.wiring(self._tracker.fabric), self._tracker.picture())
 
     def _read_ports(self) -> None:
         if self.gnmi:
-            self.gnmi.read_ahead(self._all_alerts(), self.wiring(self._tracker.fabric))
+            self.gnmi.read_ahead(self.all_alerts(), self.wiring(self._tracker.fabric))
 
     def _read_delays(self) -> None:
         if (classes := class_names(self._probing, self._tracker.fabric)) != self.delays.classes:

@@ -6,7 +6,7 @@ import pytest
 
 from hopsight.base.records import Cause, Either
 from hopsight.repair.gnmi import watch
-from hopsight.repair.gnmi.power import PowerHolds, Surroundings
+from hopsight.repair.gnmi.power import PowerHolds, Surroundings, forwarding_s
 from hopsight.repair.gnmi.views import PortView, Views
 from hopsight.status.wording import describe_fault
 from hopsight_lab.gnmi import agents, desk
@@ -141,6 +141,15 @@ def test_a_switch_that_comes_back_is_held_only_while_it_forwards_without_a_break
 def test_a_switch_that_comes_back_while_nothing_shows_whether_it_forwards_pages_with_every_cause(scene):
     stop = Stop(scene, OFF)
     assert stop.paged_after(OFF, 10) is None and stop.paged_after([], 31, lambda _: None) and len(stop.causes) == 3
+
+
+def test_a_switch_that_comes_back_sound_while_the_ledger_is_away_pages_nobody(scene):
+    stop = Stop(scene, OFF)
+    assert stop.paged_after(OFF, 10) is None
+    scene.age_s = 60  # no view of coverage reaches the api nodes
+    assert stop.paged_after([], 35, lambda _: forwarding_s(scene.alerts.last[TOR].claim, scene.picture)) is None, (
+        "it pages"
+    )
 
 
 def test_uplinks_that_are_shut_in_turn_page_nobody(scene):
