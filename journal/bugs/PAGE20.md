@@ -9,6 +9,6 @@
 
 **Cause.** The state of the named interface was taken for that of its cables.
 
-**Fix.** A port channel that is down counts by its members, and is unknown if LACP lists none.
+**Fix.** A port channel that is down counts by its members, and is unknown if LACP lists none. A member has stayed up by its own state, whatever LACP has done, so the page says that the switch is dead.
 
 **Cost.** Without LACP state, a switch behind port channels that is switched off is paged.

@@ -75,6 +75,12 @@ class Desk:
                 self.resolved.append(self.held.pop(kind)["labels"]["kind"])
 
 
+def test_a_word_that_would_mute_nothing_is_refused():
+    assert Notify(muted_notices=["*", "pause", "hosts_off"])
+    with pytest.raises(ValueError, match=r"'out_of_service' is no kind of notice.*unreachable"):
+        Notify(muted_notices=["out_of_service"])
+
+
 def test_a_warning_goes_out_though_the_ledger_cannot_store_its_labels(scene, monkeypatch):
     def refuse(_: list) -> None:
         raise LedgerUnavailable

@@ -13,6 +13,7 @@ from pydantic import AfterValidator, Field, HttpUrl, field_validator, model_vali
 
 from hopsight.base.gnmi_settings import Gnmi
 from hopsight.base.inputs import BadInput, Strict, read_model
+from hopsight.base.notice_kinds import checked_kind
 from hopsight.base.provable import LEAST_LOSS, SOUND_LOSS, least_seconds
 
 LOOPBACK = "127.0.0.1"
@@ -333,7 +334,9 @@ class Notify(Strict):
     alertmanagers: dict[str, Alertmanager] = Field({}, description="every peer, never a load balancer before them")
     labels: dict[LabelName, str] = Field({}, description="added to what Alertmanager is sent")
     host_labels: list[LabelName] = Field(["team"], description="those of the servers behind an alert, to route it on")
-    muted_notices: list[str] = Field([], description="kinds of notice that Alertmanager is not sent; `*` for all")
+    muted_notices: list[Annotated[str, AfterValidator(checked_kind)]] = Field(
+        [], description="kinds of notice that Alertmanager is not sent; `*` for all"
+    )
     console_url: HttpUrl | None = Field(None, description="where people reach the console, for links")
     webhooks: dict[str, Webhook] = Field({}, description="the ledger keeps each one's progress under its name")
 

@@ -8,6 +8,8 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 from pydantic import BaseModel, Field, computed_field, field_validator
 
+from hopsight.base.notice_kinds import NoticeKind
+
 # A probe ID is (epoch, batch number, index), and fits a signed 64-bit integer. A batch's ID is that of its first probe.
 # An epoch lasts some minutes, so that there is one for each second until 2085: see ledger/epochs.py. Once they all
 # lasted for months. The first few still do, which leaves the IDs in an older ledger as they were.
@@ -383,23 +385,7 @@ OWN_TROUBLE = "pages may be held back: "  # how a `blind` notice begins if its l
 class Notice(BaseModel):
     """Trouble that is not a switch alert."""
 
-    kind: Literal[
-        "hosts_overloaded",
-        "slow_replies",
-        "host_port_silent",
-        "hosts_silent",
-        "hosts_off",
-        "host_moved",
-        "last_hop_loss",
-        "unobserved_loss",
-        "ambiguous_loss",
-        "link_shut",
-        "unreachable",
-        "maintenance",
-        "decap_limited",
-        "prober_loss",
-        "blind",
-    ]
+    kind: NoticeKind
     switch: str  # the prober's name for `prober_loss`, and empty for `blind`
     text: str
     since: float | None = None  # when it began, by the wall clock of the localizer that first gave it

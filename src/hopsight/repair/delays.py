@@ -7,6 +7,7 @@ from typing import Self
 import numpy as np
 
 from hopsight.base.config import Probing
+from hopsight.base.notice_kinds import STANDING_QUEUE
 from hopsight.base.repairs import DelayReport, Pause, StandingQueue
 from hopsight.ledger.repairs import delays
 from hopsight.ledger.repairs.happening import Happening
@@ -22,7 +23,6 @@ from hopsight.topology.renumbering import carry
 FRESH_S = 15.0  # derived: two of a prober's reports, and the time to read them
 SETTLE_S = 10.0  # derived: a prober's late loopbacks count for 5 s, and its next word takes up to 3 s to be read
 TOPOLOGIES_KEPT = 16  # derived: for that long, with a change every second
-STANDING_QUEUE = "standing_queue"
 
 
 class Delays:

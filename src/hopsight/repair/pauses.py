@@ -4,12 +4,12 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from itertools import chain, islice
 
+from hopsight.base.notice_kinds import PAUSE
 from hopsight.base.repairs import Pause
 from hopsight.ledger.repairs.happening import Happening
 from hopsight.plan.classes import parts_of
 from hopsight.topology.fabric import Fabric
 
-PAUSE = "pause"
 SPREAD = "spread"  # the source of delay that is on the timeline and in `between`, and is no warning of its own
 AWAITED_S = 15.0  # derived: a pause between two switches is named within so long of making a rack slow
 LINGERS_S = 90.0  # derived: a large fleet's p99 rests on the replies of about so long

@@ -4,10 +4,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from hopsight.base.notice_kinds import SLOW_RACK
 from hopsight.ledger.repairs.happening import Happening
 from hopsight.topology.fabric import Fabric
 
-SLOW_RACK = "slow_rack"
 LEAST_RATIO, LEAST_EXCESS_S = 3, 0.005  # chosen: well beyond what a busy prober makes racks differ by
 LONGEST_QUEUE_S = 0.3  # chosen: no switch is thought to hold a packet for longer, so such a p99 is a stalled host's
 HIDDEN_S = 60.0  # chosen: for so long a rack stays slow while nothing can be said of its p99

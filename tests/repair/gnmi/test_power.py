@@ -166,11 +166,11 @@ def test_a_switch_that_is_off_pages_nobody_though_its_alert_comes_late(scene):
     assert Stop(scene, OFF, alerted_s=14).paged_after(OFF, 60) is None
 
 
-@pytest.mark.parametrize(("members", "state"), [("up", None), ("down", "off"), (None, None)])
+@pytest.mark.parametrize(("members", "state"), [("up", "hung"), ("down", "off"), (None, None)])
 def test_a_port_channel_that_lacp_takes_down_does_not_show_that_the_neighbour_is_off(members, state):
     far, cables = {top: [(top, "PortChannel1")] for top in TOPS}, ("Ethernet1", "Ethernet2") if members else ()
     ports = {(top, "PortChannel1"): PortView("down", 101, 104, members=cables) for top in TOPS}
-    member = PortView(members, 101, 104, is_distributing=False)
+    member = PortView(members, 101, 104, is_distributing=False, link_since=0 if members == "up" else 101)
     ports |= {(top, name): member for top in TOPS for name in cables}
     assert Surroundings(TOR, far, {}).state(Views(ports), 99.5, 101, SETTINGS, 104) == state
 

@@ -13,6 +13,7 @@ import sys
 import threading
 import time
 from collections.abc import Collection, Coroutine
+from contextlib import nullcontext
 from itertools import chain, islice
 from typing import Any
 
@@ -148,7 +149,8 @@ class Collector:
         self.wanted: set[str] = set()  # the targets
         self._target_of: dict[str, str | None] = {}
         self._streams = {address: Stream(self, address, 0) for address in settings.gnmic}
-        self._readings = asyncio.Semaphore(READINGS_AT_ONCE)
+        # A switch that has just gone off leaves its reading hanging, and must not take the turn of its neighbours.
+        self._readings = asyncio.Semaphore(READINGS_AT_ONCE) if settings.gnmic else nullcontext()
         self._tasks: dict[tuple[str, str], asyncio.Task] = {}  # by job and switch
         self._counted: dict[str, dict[str, float]] = {}  # by switch, when each interface was last asked about
         self._counts_at = 0.0  # no counters are read before then

@@ -83,7 +83,7 @@ class Surroundings(NamedTuple):
         far, near = ({it: _cables(ports, views) for it, ports in ends.items()} for ends in (self.far, self.near))
         is_silent = settings.out_of_band and heard_at < now - settings.sample_s - LATE_SAMPLE_S
         steady = [
-            any(it.link == "up" and it.since < fired_at - ONSET_S and it.as_of >= fired_at for it in own)
+            any(it.link == "up" and it.link_since < fired_at - ONSET_S and it.as_of >= fired_at for it in own)
             for own in far.values()
         ]
         if sum(steady) >= WITNESSES:
@@ -91,7 +91,7 @@ class Surroundings(NamedTuple):
             return "hung" if fell_silent else "on"
         if not all(map(_are_down, far.values())):
             return None
-        down_at = [max(it.since for it in own) for own in far.values()]
+        down_at = [max(it.link_since for it in own) for own in far.values()]
         # An alert may come late. The links must then have gone down just as the switch fell silent.
         fell_together = is_silent and sum(0 <= at - heard_at + 1 <= ONSET_S for at in down_at) >= WITNESSES
         is_its_own_witness = bool(far) and heard_at >= fired_at and all(map(_are_down, near.values()))

@@ -133,7 +133,8 @@ class Switch:
             }
             link, has_lacp = _link_of(oper, admin), bool(lacp) if self._protocol.asks_for_lacp else None
             link = None if link == "up" and name in unreadable else link
-            found[name] = PortView(link, since, self._as_of, is_distributing, members, recent, has_lacp)
+            link_since = max(oper_at, self._followed_since)
+            found[name] = PortView(link, since, self._as_of, is_distributing, members, recent, has_lacp, link_since)
         return found
 
 

@@ -19,6 +19,7 @@ class PortView(NamedTuple):
     members: tuple[str, ...] = ()  # if it is a bundle with LACP
     samples: dict[str, list[Sample]] = {}  # by the fields of `CounterPaths`, the oldest first
     has_lacp: bool | None = True  # whether its switch tells of any LACP member; None if it is not asked to
+    link_since: float = math.inf  # like `since`, but whatever LACP has done
 
     @property
     def carries(self) -> bool:
