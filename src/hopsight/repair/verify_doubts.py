@@ -11,7 +11,7 @@ from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.repairs.happening import Happening, seconds_within
 from hopsight.ledger.repairs.stretch import REWIRED
 from hopsight.repair.happenings import HEALTHY_ON_LINKS, OUT_OF_SIGHT, faulty_places
-from hopsight.repair.parts import SHUT, Parts
+from hopsight.repair.parts import SHUT, Parts, shows_routing_round
 from hopsight.repair.recorder import Seen
 from hopsight.repair.wiring import Wiring
 from hopsight.status.coverage import Picture
@@ -54,7 +54,8 @@ def doubts_about(
     for notice in seen.happenings.values():
         place = wiring.place(*notice.places[0][:2])
         if notice.kind in SHUT and (names | ends).intersection(map(str, wiring.ports_in(place))):
-            void = f"{place} is or was shut. Bring it up, and ask again"
+            state = "shut" if shows_routing_round(wiring, place, notice.kind) else "shut or dead"
+            void = f"{place} is or was {state}. Bring it up, and ask again"
         elif notice.kind not in SHUT and place.switch in ends:
             void = f"{place} does not end IP-in-IP, so no probe can be pinned to its links"
     parts, legs = Parts(picture, wiring, alerts), [leg for leg in asked.legs if leg.kind == "link"]

@@ -188,3 +188,16 @@ def test_an_underlays_link_that_is_dead_one_way_gets_its_notice_and_is_no_path(n
     assert all({"spine1", "leaf2"} <= reading.not_healthy for reading in record.coverage if 16 <= reading.seen_at <= 30)
     assert [verdicts[at] == "safe" for at in (5, 10, 20, 28)] == [True, False, False, False]
     assert notices[20] == notices[28] == [("unreachable", "spine1", "leaf2")]
+
+
+def test_an_underlays_link_that_drops_all_ipv6_downwards_is_paged_or_gets_a_notice() -> None:
+    def with_ipv6(address: str) -> list[str]:
+        return [address, f"2001:db8::{address.replace('.', ':')}"]
+
+    wiring = wiring_of("underlay")
+    wiring["probers"] = {name: with_ipv6(address) for name, address in wiring["probers"].items()}
+    wiring["switches"] = [switch | {"address": with_ipv6(switch["address"])} for switch in wiring["switches"]]
+    fault = {"at": 6, "kind": "loss", "rate": 1, "switch": "spine1", "peer": "leaf2", "stage": "egress", "family": 6}
+    record = run(wiring, 22, fault)
+    assert "leaf2" in reading_at(record, 20).not_healthy
+    assert record.firing or reading_at(record, 20).notices, "nothing tells of it"
