@@ -19,7 +19,24 @@ See [SAFE12](bugs/SAFE12.md) to [SAFE24](bugs/SAFE24.md).
 `python benchmarks/reassurance.py 0 35 --fleets` draws two buildings, halls with a core, border leaves, an underlay, a front and back end, IPv6 alone and dual stack.
 In each troubled night a link or a switch drops everything while it stays up: both ways or one, and on dual stack perhaps in one family.
 
-It does not ask about past spans, and has no sick gNMI or changes of topology. Hand-built tests cover those, and the nights without `--fleets` have one changing topology.
+For the old figures, only the lab's `answers/` was replaced.
+
+| of 4,915 answers | yes at ce5227de | false | yes now | false |
+| --- | --- | --- | --- | --- |
+| `drain-check`, sound fabric | 159 of 406 | 2 | 181 | 0 |
+| `between`, sound | 342 of 342 | 0 | 342 | 0 |
+| `verify`, sound | 42 of 42 | 0 | 42 | 0 |
+| `drain-check`, with troubles | 261 of 1,624 | 21 | 235 | 0 |
+| `between`, with troubles | 200 of 1,425 | 0 | 197 | 0 |
+| `verify`, with troubles | 87 of 166 | 0 | 87 | 0 |
+| `mitigated` | 53 of 910 | 47 | 6 | 0 |
+
+Every true yes on a sound fabric stands. With troubles, 34 of 240 true `safe` became `unknown`, 25 of them in an underlay.
+On the unused seeds 1001 to 1024, none of 3,257 answers was false. The draws found no false `clear` in the old code, so only a hand-built test guards that fix.
+
+At 12,000 switches with an empty rack, the new arrays take 0.04 s for each topology. How soon loopbacks cross each link of a large underlay both ways was not measured.
+
+The benchmark does not ask about past spans, and has no sick gNMI or changes of topology. Hand-built tests cover those, and the nights without `--fleets` have one changing topology.
 
 ## Wrong guesses
 
