@@ -14,4 +14,4 @@ No probe leaves without a batch, so the lack of one covers those causes and any 
 
 A prober that the rules leave nothing to probe asks for no batches, and counts as long as it can read the rules.
 
-**Blindness needs both a missing prober and 6 s.** A rack reads `not_probed` for a moment whenever it changes hands, and a prober that flaps would otherwise add up to a page.
+**Blindness begins after 6 s if some cell hears no more of a prober, and otherwise after 20 s.** A rack reads `not_probed` for a moment whenever it changes hands, and for 12 s after it is added. Those must not add up to a page.

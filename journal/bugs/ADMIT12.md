@@ -9,6 +9,6 @@
 
 **Cause.** A call that never returns is no failure, so its heartbeats said that it worked.
 
-**Fix.** The same as for [ADMIT10](ADMIT10.md), and `status` names the prober. Racks that no prober has taken over after 6 s count as blindness, which pages 12 s later. See [the decision](../probers-that-send.md).
+**Fix.** The same as for [ADMIT10](ADMIT10.md), and `status` names the prober. Racks that no prober has taken over after 6 s count as blindness, as do any that go unprobed for 20 s, which pages 12 s later. See [the decision](../probers-that-send.md).
 
 **Cost.** `HopsightBlind` now also pages while a prober is down whose racks no other can reach.

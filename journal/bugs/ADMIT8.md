@@ -9,6 +9,6 @@
 
 **Cause.** There were two. The recorder looked only at each switch's last alert. And it filed what it learnt late under the present minute, which a question about the past does not read.
 
-**Fix.** It files every alert that a node keeps of a switch, which is the last eleven, under each of the last 30 unseen minutes that the alert spans.
+**Fix.** It files every alert that a node keeps of a switch, which is the last eleven, under each of the last 30 unseen minutes that the alert spans. A node notes nothing until the feed has the outage's events, or it would date the later ones as new.
 
 **Cost.** After an outage, each such minute is one more write.

@@ -158,6 +158,12 @@ def test_a_localizer_learns_of_an_acknowledgement_that_only_the_second_node_has_
     assert outage.pages() == [(1, 3)] * 2
 
 
+def test_a_localizer_that_only_the_api_nodes_answer_is_not_steadily_in_touch_with_the_ledger(outage):
+    (localizer := outage.localizer()).maintenance()
+    localizer.contact.answered_at = now = time.monotonic()
+    assert not localizer.contact.steady(now) and not localizer.contact.stranded(now)
+
+
 def feed(ledger, switch: str) -> list[tuple[int, str]]:
     return [(each.seq, each.state) for each in ledger.alerts_after(0) if each.switch == switch]
 

@@ -47,6 +47,30 @@ def test_nothing_is_clear_that_was_recorded_by_a_clock_which_few_others_share(sc
     assert (said.verdict, "The clock of api-1 differs" in said.answer) == (verdict, verdict == "unknown")
 
 
+def test_an_outages_alert_keeps_its_time_though_the_node_sees_again_before_the_feed_has_it(scene, monkeypatch):
+    def note(*seconds: int) -> None:
+        for at in (ZERO + second for second in seconds):
+            monkeypatch.setattr(keeper, "time", SimpleNamespace(time=lambda at=at: at, monotonic=lambda: 0))
+            node.note()
+
+    tracker = SimpleNamespace(fabric=scene.fabric, alerts=scene.alerts, picture=lambda: scene.picture)
+    config, ledger = (
+        SimpleNamespace(probing=Probing(), repair=Repair()),
+        SimpleNamespace(etcd=None, known_works=KnownWorks()),
+    )
+    node = keeper.RepairKeeper(config, ledger, tracker, "api-1", all_alerts=lambda: scene.alerts)
+    node.recorder = Recorder(store := Store())
+    note(*range(15))
+    node.recorder.save()
+    scene.alert("tor-0-0", at=ZERO + 30)
+    scene.alert("tor-0-0", "resolved", at=ZERO + 70)
+    note(160, 161, 162)
+    tracker.alerts = scene.alerts
+    note(*range(163, 175))
+    node.recorder.save()
+    assert [past(store, scene, ONE_RACK, at, at + 4).verdict for at in (40, 166)] == ["network", "clear"]
+
+
 @pytest.mark.parametrize("ahead_s", [-40, 0, 60, 600])
 def test_a_node_that_restarts_does_not_file_an_ended_alert_again(scene, ahead_s):
     watch(recorder := Recorder(store := Store()), scene, 0, 55)

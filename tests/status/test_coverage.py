@@ -79,6 +79,10 @@ def test_racks_that_no_prober_takes_over_are_a_blindness_that_names_their_prober
     assert blindness_after(4, ["prober-0"]) == []
 
 
+def test_so_in_the_end_are_racks_that_go_unprobed_though_no_prober_has_failed():
+    assert [len(blindness_after(seconds, ["prober-0", "prober-1"])) for seconds in (15, 25)] == [0, 1]
+
+
 def test_an_excluded_rack_is_no_blindness_while_a_prober_is_down():
     exclusion = Change(action="exclude", places=(Place(scope="rack", name=FABRIC.names[-1]),), by="ada", at=0)
     assert blindness_after(8, ["prober-0"], Restricted.following(None, FABRIC, Controls().after(exclusion), 0)) == []

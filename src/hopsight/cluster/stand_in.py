@@ -20,6 +20,7 @@ from hopsight.base.config import Config
 from hopsight.base.controls import Controls
 from hopsight.base.inputs import BadInput
 from hopsight.base.records import MAX_BATCH, AlertEvent, Fenced, Intent, Maintenance, Owner, batch_id, epoch_of
+from hopsight.cluster.liveness import LedgerContact
 from hopsight.ledger import admission, epochs, lent
 from hopsight.ledger.alerts import unconfirmed
 from hopsight.ledger.alerts.state import WITHOUT_LEDGER
@@ -78,7 +79,7 @@ class LedgerOrStandIn:
     """Has all of the ledger's methods, and turns to the api nodes while that is away. Thread-safe."""
 
     def __init__(self, ledger: Ledger, config: Config) -> None:
-        self._ledger, self._config = ledger, config
+        self._ledger, self._config, self.contact = ledger, config, LedgerContact()
         self._epochs, self._reserve_at = deque[int](), -math.inf
         self._reserved_after: Generation | None = None  # the ledger's last loss of writes
         self._next_batch: int | None = None  # to be borrowed. An epoch lasts for as many outages as it can
@@ -144,6 +145,7 @@ class LedgerOrStandIn:
     def maintenance(self) -> list[Maintenance]:
         """The switches' maintenance. While the api nodes stand in, it is the newest that any of them knows of."""
         if self._unconfirmed is not None:
+            self.contact.failed_at = time.monotonic()  # their answers must not pass for steady touch with the ledger
             if self._works.moment == NEVER:
                 raise LedgerUnavailable("the api nodes stand in for the ledger, and have not told of its maintenance")
             return [work for work in self._works.in_force() if not work.peer]

@@ -184,7 +184,9 @@ class RepairKeeper:
         if asked_at <= (last := self._noted)[0]:
             return last[1]
         began_at, picture, now = time.monotonic(), self._tracker.picture(), time.time()
-        wiring, alerts = self.wiring(picture.fabric), self._tracker.alerts
+        known_to, wiring, alerts = self.all_alerts().cursor, self.wiring(picture.fabric), self._tracker.alerts
+        if known_to > alerts.cursor:  # an outage's alerts are still reaching the feed, and would be dated as new
+            return now
 
         def others(since: float) -> list[Happening]:
             return [*self.besides_alerts(picture, since, now), *of_clock(self._node, picture.nodes, since, now)]

@@ -24,6 +24,7 @@ from hopsight.topology.steps import divided
 STALE_AFTER_S = 3.0
 READS_KEPT = 16
 UNPROBED_S = 6.0  # chosen: longer than it takes a failed prober's racks to be reported on by another
+UNEXPLAINED_S = 20.0  # chosen: if no prober has failed. A rack that is added to the topology takes about 12 s
 NO_FRESH_VIEW = "hopsight cannot reach its ledger or has no fresh analysis"
 NO_FRESH_CELL = "no localizer has a fresh analysis of them"
 DEAF_CELL = "their localizer hears of no probes, replies or copies"
@@ -153,13 +154,20 @@ def _blind_fabrics(fabric: Fabric, view: Coverage, restricted: Restricted | None
     return found
 
 
-def _unprobed_racks(fabric: Fabric, reading: Reading, reasons: np.ndarray, absent: list[str], now: float) -> list[str]:
-    """A sentence if racks have stayed unprobed while probers are `absent`, as when no other reaches them."""
-    if not absent or reading.unprobed_since is None or len(reading.unprobed_since) != len(reasons):
+def _unprobed_racks(
+    fabric: Fabric, reading: Reading, reasons: np.ndarray, probers: Collection[str], now: float
+) -> list[str]:
+    """A sentence if racks have stayed unprobed. It names the probers that any cell does not hear."""
+    if not (probers and reading.coverage) or reading.unprobed_since is None:
         return []
-    is_lasting = (reasons == Reason.not_probed) & (now - reading.unprobed_since > UNPROBED_S)
-    racks = np.count_nonzero(is_lasting[fabric.first_tor :])
-    return [f"no prober has taken over {racks} of the racks of {', '.join(absent)}"] * bool(racks)
+    views = [view for view, _ in reading.parts.values()] or [reading.coverage]
+    absent = [name for name in probers if any(name not in view.nodes for view in views)]
+    is_lasting = now - reading.unprobed_since > (UNPROBED_S if absent else UNEXPLAINED_S)
+    if not (racks := np.count_nonzero((is_lasting & (reasons == Reason.not_probed))[fabric.first_tor :])):
+        return []
+    if absent:
+        return [f"no prober has taken over {racks} of the racks of {', '.join(absent)}"]
+    return [f"no prober reports on {racks} of the racks, though every prober runs"]
 
 
 def _in_words(unwatched: dict[int, str], cells: Cells) -> list[str]:
@@ -239,8 +247,7 @@ class Picture:
             restricted.lay_over(self.reasons)
             restricted.lay_over(self.own_reasons)
         if not (self.blindness or self.blind):
-            absent = [name for name in probers if name not in view.nodes]
-            self.blindness = _unprobed_racks(fabric, reading, self.reasons, absent, now)
+            self.blindness = _unprobed_racks(fabric, reading, self.reasons, probers, now)
         if not self.stale:
             self.reasons[[fabric.number[name] for name in maintenance if name in fabric.number]] = Reason.maintenance
         self.reasons[[fabric.number[name] for name in alerting if name in fabric.number]] = Reason.alert_open
