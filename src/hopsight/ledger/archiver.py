@@ -130,6 +130,7 @@ class Archiver:
         is_due |= self._failure is not None
         while is_due and self._archive_and_expire():
             is_due, self._moved_at = self._is_due(), time.monotonic()
+        self._index.note_unlisted(self._api, self._clock.advance())
         self.check_next()
         self._alerts.step()
 

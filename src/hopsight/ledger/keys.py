@@ -28,6 +28,7 @@ LEDGER_ID = CHECKED + b"ledger-id"  # in the names of the files that it writes: 
 OWNED_ID = b"hopsight/owned-id/"  # that ID, or one of a ledger that this one replaced -> nothing
 ARCHIVE_CLOCK = CHECKED + b"archive-clock"  # milliseconds: see archive/clock.py
 UNLISTED_SINCE = CHECKED + b"unlisted-since"  # seconds by that clock, at the first sweep after a founding or a loss
+UNLISTED_ENDS = b"hopsight/unlisted-ends"  # the last Segment of each run of files that a loss has left unlisted
 AGE_MARK = b"hopsight/age-mark/"  # a time by that clock -> nothing; it was put before then: see ages.py
 ARCHIVE_OFFER = b"hopsight/archive-offer/"  # api node -> the ID that it left in its folder, before one was adopted
 HOLE = b"hopsight/hole/"  # last position -> a sentence, while that Segment's file is missing or damaged

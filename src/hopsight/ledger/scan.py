@@ -48,6 +48,7 @@ class Scan:
             index, self._clock = ArchiveIndex(config, etcd), clock.read(etcd) or time.time()
             if listed := list(index.segments()):
                 index.prove()
+            present += filter(self._is_kept, index.unlisted_ends())
             self._read, owned = index.read, owners.for_reading(config, etcd)
         except ArchiveUnavailable:
             raise

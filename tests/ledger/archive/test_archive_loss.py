@@ -253,3 +253,21 @@ def test_flipped_bits_give_no_wrong_answer_and_no_silent_loss():
     script = Path(__file__).parents[3] / "benchmarks" / "archive_flips.py"
     result = subprocess.run([sys.executable, script, "--flips", "30"], capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_the_loss_of_the_last_files_from_before_a_restore_is_told(start_stores, tmp_path):
+    stores = start_stores(how_many=1)
+    archive_files(stores, 2)
+    assert stores.command("backup-ledger", tmp_path / "backup").returncode == 0
+    archive_files(stores, 2, 2, 2)
+    stores.supervisor.kill()
+    assert stores.command("restore-ledger", "store-0", tmp_path / "backup").returncode == 0
+    stores.supervisor.start(*stores.names)
+    stores.eventually(lambda: stores.ledger.rollbacks.check().last_loss)
+    Archiver(stores.config, stores.ledger)._work()
+    count = "query", "SELECT count(*) FROM batches"
+    assert stores.command(*count).stderr == ""
+    for positions in ("5-6", "7-8"):
+        next(stores.config.archive.path.rglob(f"*-{positions}.*")).unlink()
+    result = stores.command(*count)
+    assert result.returncode == 3 and "5 to 6" in result.stderr and "7 to 8" in result.stderr

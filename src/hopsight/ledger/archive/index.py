@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterator, Sequence
 
 from hopsight.base.config import Config
-from hopsight.ledger import keys
+from hopsight.ledger import codec, keys
 from hopsight.ledger.archive import clock, owners
 from hopsight.ledger.archive.files import Archive, ArchiveUnavailable, Hole, Segment
 from hopsight.ledger.etcd.calls import (
@@ -33,6 +33,10 @@ def as_read(key: bytes, stored: Sequence[Message]) -> Message:
     """A condition that holds while the key is as it was read. Once it has been put again, this is never true again."""
     revision = stored[0].mod_revision if stored else 0
     return rpc.Compare(key=key, target=rpc.Compare.MOD, result=rpc.Compare.EQUAL, mod_revision=revision)
+
+
+def _ends_in(stored: Sequence[Message]) -> list[Segment]:
+    return [Segment.decode(end) for entry in stored for end in codec.unpack(entry.value)["items"]]
 
 
 class ArchiveIndex:
@@ -96,6 +100,29 @@ class ArchiveIndex:
                 (listed,) = self._etcd.read(get_under(keys.SEGMENT, keys.numbered(keys.SEGMENT, file.first), limit=1))
                 twins += [file] * all(Segment.decode(entry.value).file != file.file for entry in listed)
         return twins
+
+    def note_unlisted(self, api: str, now: float) -> None:
+        """After a loss of writes, records where the files from before it end, so that their own loss shows. Those that
+        have expired by `now` are forgotten."""
+        stored, loss = self._etcd.read(get(keys.UNLISTED_ENDS), get(keys.LOST, keys_only=True))
+        if not loss:
+            return
+        ends, is_new = _ends_in(stored), not stored or stored[0].mod_revision < loss[0].mod_revision
+        kept = [end for end in ends if not end.is_older_than(self._retention_days, now)]
+        if is_new:
+            present, owned = self.archive.segments(), self.owned_ids(api)  # first: a new file is listed already
+            in_hand = (Segment.decode(entry.value) for entry in self._etcd.read(get(keys.LAST_SEGMENT))[0])
+            listed = {segment.file for segment in (*in_hand, *self.segments())}
+            unlisted = [file for file in present if file.owner in owned and file.file not in listed]
+            firsts = {file.first for file in unlisted}
+            kept += [file for file in unlisted if file.last + 1 not in firsts and file not in kept]
+        if is_new or kept != ends:
+            record = put(keys.UNLISTED_ENDS, codec.pack(items=[end.encode() for end in kept]))
+            self._etcd.txn([as_read(keys.UNLISTED_ENDS, stored), as_read(keys.LOST, loss)], [record])
+
+    def unlisted_ends(self) -> list[Segment]:
+        """The files that `note_unlisted` has recorded. They may be gone."""
+        return _ends_in(*self._etcd.read(get(keys.UNLISTED_ENDS)))
 
     def own_id(self) -> str:
         """This ledger's ID, for the name of a new file."""
