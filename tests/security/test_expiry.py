@@ -2,13 +2,15 @@
 
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from cryptography import x509
 
+from hopsight.api.certificates import CertificateWatch
 from hopsight.base.config import Security, Tls, load_config
 from hopsight.security import keys
-from hopsight.security.expiry import expiry_times
+from hopsight.security.expiry import ENDS_COUNTER, WARNED_S, expiry_times, in_words
 
 CONFIG = Path(__file__).parents[2] / "deploy" / "hopsight.yaml"
 
@@ -45,3 +47,15 @@ def test_a_file_that_only_openssl_reads_stops_no_node(tmp_path: Path) -> None:
     authority = (machine := keys.make_keys(load_config(CONFIG), tmp_path)[0]) / keys.AUTHORITY
     authority.write_text(authority.read_text().replace(" CERTIFICATE", " TRUSTED CERTIFICATE"))
     assert days_left(machine) == {keys.CERTIFICATE: 824}
+
+
+def test_the_other_nodes_certificates_are_watched_also_once_they_have_stopped_reporting() -> None:
+    config, now = load_config(CONFIG), time.time()
+    prober, tracker = next(iter(config.probers)), SimpleNamespace(expiry_times={"machine.pem": now + 1e8})
+    watch = CertificateWatch(config, tracker)
+    watch.look({prober: {ENDS_COUNTER: now + 60}, "removed": {ENDS_COUNTER: now + 1}}, {"store-2": now + 600})
+    assert {*tracker.expiry_times} == {"machine.pem", f"{prober}:tls", "removed:tls", "store-2:tls"}
+    watch.look({}, {})
+    assert f"{prober}:tls expired" in in_words(tracker.expiry_times, now + 61)
+    watch.look({prober: {ENDS_COUNTER: now + 1e8}}, {})
+    assert not in_words(tracker.expiry_times, now + 61, WARNED_S)

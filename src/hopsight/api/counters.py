@@ -67,8 +67,9 @@ COUNTERS = {
     },
 }
 
+# What a node says of itself among its counters. The first two are in milliseconds, by its own clock.
+NOT_COUNTS = {"started_at", "clock_at", "topology_form", "certificate_ends_at"}
 # These go down as well as up.
-NOT_COUNTS = {"started_at", "clock_at", "topology_form"}  # the first two are in milliseconds, by the node's own clock
 GAUGES = {
     "load_percent": "The share of the time that a prober uses its core, or waits for one; near 100 it sheds headroom",
     "pace_percent": "The share of its planned unmarked probes that a prober sends; less while its wire is congested.",

@@ -152,7 +152,7 @@ class Expiries:
 
     def collect(self) -> Iterator[Metric]:
         times = {(file,): at for file, at in self.times.items()}
-        yield gauges("certificate_expiry_time_seconds", "When one that this api node runs with ends.", ("file",), times)
+        yield gauges("certificate_expiry_time_seconds", "When one that a node runs with ends.", ("file",), times)
 
 
 def render(*collectors: Any) -> bytes:

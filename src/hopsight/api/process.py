@@ -9,6 +9,7 @@ from contextlib import ExitStack, closing
 
 import uvicorn
 
+from hopsight.api.certificates import CertificateWatch
 from hopsight.api.cluster_routes import ClusterRoutes
 from hopsight.api.probing import with_probing
 from hopsight.api.readers.feeds import AlertFeed, OutcomeFeed
@@ -103,6 +104,9 @@ def run(config: Config, name: str) -> None:
         retention = Retention(config, ledger.etcd, tracker, repairs.label_store)
         stack.callback(retention.stop)
         retention.start()
+        certificates = CertificateWatch(config, tracker)
+        stack.callback(certificates.stop)
+        certificates.start()
         app = served(with_console(with_topology(with_probing(with_repair(create_app(node))))), node)
         app = ClusterRoutes(app, config, {relay.FOLDER: Relay(config).pass_on, FOLDER: stand_in.serve})
         gc.freeze()  # or every full collection would walk the topology, and hold up an alert meanwhile

@@ -29,6 +29,7 @@ from hopsight.cluster.versions import Version, Versions
 from hopsight.ledger import epochs
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.plan.site import Site
+from hopsight.security.expiry import ENDS_COUNTER, first_end
 from hopsight.topology.fabric import Fabric
 from hopsight.topology.reload import start_over
 from hopsight.topology.steps import Division, has_same_frame
@@ -116,6 +117,7 @@ class Node:
     def __init__(self, config: Config, role: str, name: str) -> None:
         self._ledger, self._wake = Ledger(config, epochs.by_calendar, name), os.eventfd(0, os.EFD_NONBLOCK)
         self._config, self._role, self.topology = config, role, RunningTopology(config, self._ledger, role, name)
+        self._certificate_ends_at = first_end(config.security)
         self._secret, self._ledger_or_stand_in = config.secret(), LedgerOrStandIn(self._ledger, config)
         self.site = site = self._site_of(self.topology.fabric)  # as it was at the start
         self.versions = Versions(site, self.topology.base)
@@ -178,6 +180,8 @@ class Node:
         """
         counters["started_at"] = int(time.time() * 1000)
         counters[FORM_COUNTER] = FORM
+        if self._certificate_ends_at:
+            counters[ENDS_COUNTER] = self._certificate_ends_at
         self.transport.counters = counters
         if not self._served:
             gc.freeze()  # or each full collection would walk the topology's millions of objects

@@ -9,6 +9,7 @@ from cryptography import x509
 from hopsight.base.config import Security
 
 WARNED_S = 21 * 86_400.0  # as the rule HopsightCertificateExpiring
+ENDS_COUNTER = "certificate_ends_at"  # among a node's counters
 RENEW = "renew it with `hopsight keys make`, copy the new files to every machine, and restart"
 
 
@@ -20,6 +21,11 @@ def expiry_times(security: Security) -> dict[str, float]:
     if security.tls:
         ends[security.tls.authority] = _ends(security.tls.authority)  # it may list an old one too
     return {str(path): max(times) for path, times in ends.items() if times}
+
+
+def first_end(security: Security) -> int:
+    """When the first of the certificates for the ledger expires, in Unix time; 0 if there are none."""
+    return int(min(expiry_times(security.model_copy(update={"https": None})).values(), default=0))
 
 
 def in_words(times: Mapping[str, float], now: float, within_s: float = 0) -> str | None:

@@ -34,6 +34,12 @@ def ask_about_disks(config: Config) -> list[str]:
     return sickness.disk_troubles(reports, config.archive.min_free_mb, hung)
 
 
+def ask_about_certificates(config: Config) -> dict[str, float]:
+    """When those of each running store end."""
+    reports = rules.heard(_ask_all(config)[0])
+    return {name: report.certificate_ends_at for name, report in reports.items() if report.certificate_ends_at}
+
+
 def _ask_all(config: Config) -> tuple[Reports, Refusals, list[str]]:
     """The last are the stores whose disks hang."""
     context, refusals, hung = tls.calling(config.security.tls), Refusals(), list[str]()

@@ -42,6 +42,7 @@ from hopsight.ledger.store.reports import Questions, ask, put_question, serve_re
 from hopsight.ledger.store.rules import Report, Reports, Round
 from hopsight.ledger.store.wal import LOG_BYTES, Entry, Log, LogEnd
 from hopsight.security import tls
+from hopsight.security.expiry import first_end
 
 CHECK_POLL_S, BUSY_POLL_S, CALM_POLL_S = 0.025, 0.1, 1.0
 NO_ANSWER_S = 15.0  # longer than etcd takes to load a usual ledger, or to announce itself a second time
@@ -77,6 +78,7 @@ class Guard:
         self._joins_through: str | None = None  # a store that serves, if another is silent: see `Node.begin_log`
         self._pulse, self._told_of_hang = Pulse(self._disks.folder / "pulse"), False
         self._tried_in_vain: list[str] = []
+        self._certificate_ends_at = first_end(config.security)
         self._lacks_room, self._sync_times = False, upkeep.SyncTimes()
         self._found_gone = gone.when_given_up(self._disks.folder)
         self._forget_damage()
@@ -134,6 +136,7 @@ class Guard:
         now = {"gone": list(marks), "found_gone": found, "refuses_writes": self._pulse.has_failed}
         now |= {"first_start": self._disks.first_start, "committed": self._committed, "free_mb": UNKNOWN_FREE_MB}
         now["is_uncompared"] = is_serving = self._report.state == "serving"
+        now["certificate_ends_at"] = self._certificate_ends_at
         now["lacks_room"] = self._lacks_room and not is_serving
         with unless_unreadable():
             now["free_mb"] = shutil.disk_usage(folder).free >> 20

@@ -63,6 +63,7 @@ class Report(BaseModel):
     lacks_room: bool = False  # for a copy, so it stays out while the others have a quorum
     sync_ms: float = 0  # how long its etcd has lately waited for an fsync of its log, on average; 0 if unknown
     refuses_writes: bool = False  # its disk does, so it would be a poor choice to take a new copy
+    certificate_ends_at: int = 0  # of those that it started with, in Unix time; 0 without TLS
 
     @property
     def is_up(self) -> bool:
