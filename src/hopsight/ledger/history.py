@@ -26,7 +26,7 @@ from hopsight.ledger.archive.files import Hole, Segment
 from hopsight.ledger.archive.index import ArchiveIndex, Expired
 from hopsight.ledger.archive.timed_reads import TimedReads
 from hopsight.ledger.backlog import Backlog, Order, Trimmed
-from hopsight.ledger.client import ALERTS_PER_READ, Ledger
+from hopsight.ledger.client import ALERTS_PER_READ, Ledger, LedgerUnavailable
 from hopsight.ledger.decoded import DecodedSeals
 from hopsight.ledger.etcd.calls import get, times_written
 from hopsight.ledger.etcd.watch import KeyWatch
@@ -187,8 +187,9 @@ class History:
                 raise BadCursor(f"cursor {cursor} is outside the feed, which ends at {order.last}")
             try:
                 return self._page(cursor, order, selection, check_reader)
-            except Trimmed:
-                continue
+            except Trimmed as missing:
+                if self._backlog.order().trimmed == order.trimmed:
+                    raise LedgerUnavailable("a store lists a seal that it does not have") from missing
 
     def outcomes_end(self) -> int:
         """The cursor from which only new outcomes follow."""

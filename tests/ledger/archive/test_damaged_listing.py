@@ -60,3 +60,11 @@ def test_archiving_goes_on_once_a_damaged_key_is_gone(stores):
         archiver.archive_next()
     assert not stores.ledger.room().unarchived_seals
     assert stores.feed()[0] == sealed and stores.history().find_seal(sealed[0])
+
+
+def test_a_reader_is_refused_and_not_kept_for_ever_while_a_key_is_damaged(stores):
+    sealed, history = stores.seal_batches(3), stores.history()
+    with damaged(keys.SEAL_ORDER, "key", keys.digits(sealed[0]), keys.digits(sealed[0] + 1)):
+        with pytest.raises(LedgerUnavailable, match="does not have"):
+            history.outcomes()
+    assert stores.feed(0, history)[0] == sealed
