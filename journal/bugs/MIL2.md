@@ -10,4 +10,6 @@
 
 **Fix.** A page's seals are decoded and sampled together, and a slow page ends after 0.4 s. In the one run since, every sampled outcome was read within 6.5 s.
 
+Since then, readers share what has been decoded, and a page ends when its reader goes: see [FEED1](FEED1.md). That was not run at this size, and one reader alone gains little by it.
+
 **What is left.** That run had the stores on the api nodes' machine. An api node takes 0.6 to 0.8 of a core there, so it has little to spare. No reader of all outcomes, and no second reader, was tried at this size.

@@ -64,7 +64,7 @@ def test_archiving_goes_on_once_a_damaged_key_is_gone(stores):
 
 def test_a_reader_is_refused_and_not_kept_for_ever_while_a_key_is_damaged(stores):
     sealed, history = stores.seal_batches(3), stores.history()
-    with damaged(keys.SEAL_ORDER, "key", keys.digits(sealed[0]), keys.digits(sealed[0] + 1)):
-        with pytest.raises(LedgerUnavailable, match="does not have"):
-            history.outcomes()
+    flipped = damaged(keys.SEAL_ORDER, "key", keys.digits(sealed[0]), keys.digits(sealed[0] + 1))
+    with flipped, pytest.raises(LedgerUnavailable, match="does not have"):
+        history.outcomes()
     assert stores.feed(0, history)[0] == sealed
