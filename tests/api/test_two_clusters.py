@@ -3,7 +3,7 @@
 import shutil
 import subprocess
 import sys
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import pytest
@@ -78,3 +78,12 @@ def test_a_ledger_from_before_the_marks_stays_its_clusters_though_another_marks_
     desk.ledger.etcd.write(delete_under(keys.CLUSTER_MARK))
     alerts_as("prober-0", second_cluster(desk))
     assert alerts_as("api-0", desk.config_file) == alerts_as("prober-0", desk.config_file) == ["tor-0-0"]
+
+
+def test_a_second_cluster_with_a_copy_of_the_secret_is_refused(desk):
+    desk.append("tor-0-0")
+    staging = second_cluster(desk)
+    shutil.copy(desk.config_file.with_name("secret"), staging.parent)
+    staging.write_text(staging.read_text().replace('"prober-0"', '"staging-prober"'))
+    with suppress(LedgerUnavailable):
+        assert not alerts_as("staging-prober", staging), "it reads the other cluster's alerts"
