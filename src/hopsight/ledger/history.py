@@ -181,6 +181,7 @@ class History:
 
         Raises Hole if what follows the cursor is lost. The feed goes on from the cursor `hole.last`.
         """
+        failed_at = None  # how far the ledger was trimmed when a seal was last missing
         while True:
             order = self._backlog.order()
             if not 0 <= cursor <= order.last:
@@ -188,8 +189,9 @@ class History:
             try:
                 return self._page(cursor, order, selection, check_reader)
             except Trimmed as missing:
-                if self._backlog.order().trimmed == order.trimmed:
+                if order.trimmed == failed_at:
                     raise LedgerUnavailable("a store lists a seal that it does not have") from missing
+                failed_at = order.trimmed
 
     def outcomes_end(self) -> int:
         """The cursor from which only new outcomes follow."""
