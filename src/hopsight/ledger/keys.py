@@ -5,7 +5,15 @@ A counter has no value: its count is the number of times that it was put, which 
 
 from collections.abc import Sequence
 
-from hopsight.ledger.etcd.calls import ABSENT_KEY, CHECKED, GENERATION_KEY, Message, with_checksum, without_checksum
+from hopsight.ledger.etcd.calls import (
+    ABSENT_KEY,
+    CHECKED,
+    GENERATION_KEY,
+    SEGMENT_KEYS,
+    Message,
+    with_checksum,
+    without_checksum,
+)
 
 ROOT = b"hopsight/"  # of all of them
 LAST_EPOCH = CHECKED + b"last-epoch"  # that was given or skipped
@@ -21,8 +29,8 @@ SEAL = b"hopsight/seal/"  # batch -> Seal, until it is trimmed
 SEAL_ORDER = b"hopsight/order/"  # hint/batch -> nothing; its revision orders the seals, and is cheap to scan
 HINT_SLACK = 64  # a hint is a count of seals that its writer had seen, at most this far below the seal's position
 TRIMMED = b"hopsight/trimmed"  # the position up to which seals are only in the archive
-SEGMENT = b"hopsight/segment/"  # last position -> Segment, the archive's table of contents
-LAST_SEGMENT = b"hopsight/last-segment"  # a copy of the newest Segment
+SEGMENT = SEGMENT_KEYS[0]  # last position -> Segment, the archive's table of contents
+LAST_SEGMENT = SEGMENT_KEYS[1]  # a copy of the newest Segment
 ARCHIVE = b"hopsight/archive"  # the ID that the one true archive holds
 LEDGER_ID = CHECKED + b"ledger-id"  # in the names of the files that it writes: see archive/owners.py
 OWNED_ID = b"hopsight/owned-id/"  # that ID, or one of a ledger that this one replaced -> nothing

@@ -8,7 +8,7 @@ import pytest
 from hopsight.ledger import keys
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import LedgerUnavailable
-from hopsight.ledger.etcd.calls import Etcd, found
+from hopsight.ledger.etcd.calls import Member, found
 
 pytestmark = pytest.mark.cluster
 
@@ -19,18 +19,21 @@ def stores(start_stores):
 
 
 @contextmanager
-def damaged(prefix: bytes, part: str, old: bytes, new: bytes):
-    """Changes the `key` or the `value` of the records under the prefix, in every answer."""
-    txn = Etcd.txn
+def damaged(prefix: bytes, part: str, old: bytes, new: bytes, only: str = ""):
+    """Changes the `key` or the `value` of the records under the prefix, in every answer, or `only` in one store's."""
+    call = Member.call
 
     def spoilt(*asked):
-        reply = txn(*asked)
-        for entry in (entry for stored in found(reply) for entry in stored if entry.key.startswith(prefix)):
+        reply = call(*asked)
+        is_spoilt = asked[1] == "KV/Txn" and only in ("", asked[0].address)
+        for entry in (
+            it for stored in (found(reply) if is_spoilt else ()) for it in stored if it.key.startswith(prefix)
+        ):
             setattr(entry, part, getattr(entry, part).replace(old, new))
         return reply
 
     with pytest.MonkeyPatch.context() as patch, suppress(LedgerUnavailable):
-        patch.setattr(Etcd, "txn", spoilt)
+        patch.setattr(Member, "call", spoilt)
         yield
 
 
@@ -68,3 +71,13 @@ def test_a_reader_is_refused_and_not_kept_for_ever_while_a_key_is_damaged(stores
     with flipped, pytest.raises(LedgerUnavailable, match="does not have"):
         history.outcomes()
     assert stores.feed(0, history)[0] == sealed
+
+
+def test_a_reader_gets_a_damaged_record_from_another_store(start_stores):
+    stores = start_stores()
+    sealed, history, read = stores.seal_batches(3), stores.history(), []
+    Archiver(stores.config, stores.ledger).archive_next()
+    for address in stores.config.etcd_endpoints:
+        with damaged(keys.SEGMENT, "value", b'"last":3', b'"last":2', only=address):
+            read += stores.feed(0, history)[0]
+    assert read == sealed * 3

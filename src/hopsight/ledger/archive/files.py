@@ -21,7 +21,6 @@ import os
 import re
 import time
 import uuid
-import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Self
@@ -36,14 +35,13 @@ from hopsight.ledger import codec
 from hopsight.ledger.archive import parquet
 from hopsight.ledger.archive.owners import ID_PATTERN, UNSIGNED, signature
 from hopsight.ledger.disk import sync
-from hopsight.ledger.etcd.calls import LedgerUnavailable
+from hopsight.ledger.etcd.calls import LedgerUnavailable, with_checksum_field
 from hopsight.ledger.lineage import Feed
 
 SECONDS_PER_DAY = 86_400
 DAMAGE = {errno.EIO, errno.EUCLEAN, errno.EBADMSG}  # of the disk, or of what the file system knows of one file
 _BAD_PLACE = {*DAMAGE, errno.ENOTDIR, errno.EEXIST}  # a damaged folder may read as a file
 _CLOCK, _SPARE, _SPARE_IDENTITY = "clock.", "spare/", "spare-identity-"
-_CHECKSUM_FIELD = b',"checksum":"'
 _FILE_TIME = "%Y-%m-%d/%H%M%S"
 _FILE_NAME = re.compile(rf"outcomes/(\d{{4}}-\d\d-\d\d/\d{{6}})-(\d+)-(\d+)(?:\.({ID_PATTERN}))?\.parquet$")
 
@@ -87,18 +85,12 @@ class Segment(BaseModel, frozen=True, serialize_by_alias=True):
         return cls(first=first, last=last, archived_at=time.time(), owner=owner, spans=spans, kept_from=kept_from)
 
     def encode(self) -> bytes:
-        """The record for the ledger. Its checksum is a field, which earlier releases pass over."""
-        text = codec.to_json(self)[:-1]
-        return b'%b%b%08x"}' % (text, _CHECKSUM_FIELD, zlib.crc32(text))
+        """The record for the ledger. It has a checksum, since files are deleted and named by what it says."""
+        return with_checksum_field(codec.to_json(self))
 
     @classmethod
     def decode(cls, record: bytes) -> Self:
-        """Raises LedgerUnavailable if it is damaged: files are deleted and named by what it says."""
-        text, has_checksum, checksum = record.partition(_CHECKSUM_FIELD)
-        with contextlib.suppress(ValueError):
-            if not has_checksum or checksum == b'%08x"}' % zlib.crc32(text):
-                return codec.from_json(cls, record)
-        raise LedgerUnavailable("a store gave a damaged record of the archive's files")
+        return codec.from_json(cls, record)
 
     @property
     def file(self) -> str:

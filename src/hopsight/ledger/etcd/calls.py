@@ -40,6 +40,8 @@ ABSENT_KEY = b"hopsight/nothing"  # never put
 # Clients act on the values under this, and write them back to every store. So each ends with a checksum.
 CHECKED = b"hopsight/checked/"
 GENERATION_KEY = CHECKED + b"generation"
+# The records of the archive's files are JSON, with the checksum as a last field, which earlier releases pass over.
+SEGMENT_KEYS, _CHECKSUM_FIELD = (b"hopsight/segment/", b"hopsight/last-segment"), b',"checksum":"'
 _COMMITS = "KV/Txn", "Lease/LeaseGrant"  # a store answers the other calls by itself, even without a quorum
 
 
@@ -253,7 +255,9 @@ class Etcd:
         """Sends a transaction, and asks the next store if one gives a value that fails its checksum."""
         for _ in self.members:
             reply = self.call("KV/Txn", request)
-            checked = (stored for stored in found(reply) if stored and stored[0].key.startswith(CHECKED))
+            checked = (
+                stored for stored in found(reply) if stored and stored[0].key.startswith((CHECKED, *SEGMENT_KEYS))
+            )
             if not any(fails_checksum(entry) for stored in checked for entry in stored):
                 return reply
             self._preferred = (self._preferred + 1) % len(self.members)
@@ -302,7 +306,14 @@ def without_checksum(value: bytes) -> bytes:
     return value.partition(b"#")[0]
 
 
+def with_checksum_field(record: bytes) -> bytes:
+    return b'%b%b%08x"}' % (record[:-1], _CHECKSUM_FIELD, zlib.crc32(record[:-1]))
+
+
 def fails_checksum(entry: Message) -> bool:
+    if entry.key.startswith(SEGMENT_KEYS):
+        text, has_checksum, _ = entry.value.partition(_CHECKSUM_FIELD)
+        return bool(has_checksum) and entry.value != with_checksum_field(text + b"}")
     return entry.key.startswith(CHECKED) and entry.value != with_checksum(without_checksum(entry.value))
 
 
