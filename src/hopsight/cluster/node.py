@@ -124,7 +124,7 @@ class Node:
         at_base = self.topology.base ^ site.settings
         self.transport, self.running = Transport(config, role, name, at_base, self.topology.dated), True
         self._rollout = Rollout(self.versions, self.transport, role, Fetcher(self.topology.read, self._prepare))
-        self.transport.fabric = site.fabric.fingerprint
+        self.transport.fabric, self._ledger_or_stand_in.contact = site.fabric.fingerprint, self.transport.ledger
         self._ledger_clients: list[ThreadLedgerClient] = []
         self._registrar, self._members_at = self.ledger_client(), 0.0
         self._served, self._split = False, Split(config, self.transport, self._registrar)
