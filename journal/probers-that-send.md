@@ -15,3 +15,6 @@ No probe leaves without a batch, so the lack of one covers those causes and any 
 A prober that the rules leave nothing to probe asks for no batches, and counts as long as it can read the rules.
 
 **Blindness begins after 6 s if some cell hears no more of a prober, and otherwise after 20 s.** A rack reads `not_probed` for a moment whenever it changes hands, and for 12 s after it is added. Those must not add up to a page.
+
+**Runs.** On four cores the case of [ADMIT10](bugs/ADMIT10.md) held in three runs of three, with the first's four faults paged within 3 s.
+On two cores of a crowded machine it held once and failed once, when the one prober that was left fell to 17 probes a second. That looks like shedding for lack of CPU, but was not traced.
