@@ -40,7 +40,7 @@ Each of these gave a false statement in a simulation.
 | a switch ends tunnels in IPv4 alone, from the start | a page for a black hole of IPv6. IPv4 shows its links to be up, so they do not seem shut | the probers withhold a family's loopbacks from a switch until a test has returned (`prober/tunnel_ends.py`) |
 | it stops ending them later | the same | no page while only that family's loopbacks die there, from above too, and none of its routed probes (`inference/one_tunnel.py`). Testing again in the prober would lose the race with the page |
 | loss from 1,400 bytes up | "IPv4 only", since an IPv6 loopback has shrunk below that | IPv4 is named only if it also loses routed or small probes |
-| the mirrors have no IPv6 rule | "IPv4 only", and `healthy` | no family is named while the mirror misses as many copies as the other has probes there. On dual stack a mirror is relied on up to 30% missing, and not 60%. A spell of IPv4 probes still brought the share under that for one view, and a switch read `healthy`. So such a mirror is now distrusted for 3 s more. The share is not kept by family, so a longer spell would still hide it |
+| the mirrors have no IPv6 rule | "IPv4 only", and `healthy` | no family is named while the mirror misses as many copies as the other has probes there. On dual stack a mirror is relied on up to 30% missing, and not 60%. A spell of IPv4 probes still brought the share under that for one view, and a switch read `healthy`. So such a mirror is now distrusted for 3 s more. The share is not kept by family, so a longer spell still hid it, until [DECI14](bugs/DECI14.md) |
 
 With two queues, the four classes are compared alone, and if several lose, by family and by queue.
 

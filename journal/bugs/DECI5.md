@@ -13,4 +13,5 @@
 
 **Cost.** 2,000 more marked probes a second for such a suspect, until it is proved.
 
-**What is left.** Loss of all of a family's loopbacks, or of whole runs of every size, where no routed probe passes, leaves the same copies as a tunnel that stops. It reads `partial`.
+**Limits.** Loss of all of a family's loopbacks, where no routed probe passes, leaves the same copies as a tunnel that stops, and reads `partial`. Outages at a rack with no hosts are not paged with one family either: see [K9](K9.md).
+In simulations, a tunnel that stopped for 0.3 to 9 s paged nobody, and nor did a policer of one family.

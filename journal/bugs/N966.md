@@ -44,3 +44,5 @@ It now divides them by the probes of the spell. [open-faults.md](../open-faults.
 
 **Fourth fix.** In two runs of `larkfield-plain-mirrors` one alert each never resolved while its localizer lived. A fault of large probes is retested only while no more of their copies are missing, less those of small ones, than at its proof.
 A policer had been taking small copies just then, so the bar was -0.33 or -0.39, and a sound mirror never passed it. The bar is now at least 0 (`tests/localizer/test_retest.py`). In ten other large runs the all-clear of every fault that was alone at its switch came within 57 s.
+
+**Fifth fix.** A trial that rested while a prober shed lost most of its clean time: see [DECI12](DECI12.md). No run at full size has been made since.
