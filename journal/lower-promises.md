@@ -26,4 +26,6 @@ That is 420,000 marked probes, or 8.8 s at a suspect's 48,000 a second.
 - **A lower background** for a lower promise would shorten the proof. But it is what sound switches lose, whatever is promised, and the budget of false alerts rests on it.
 - **Refusing** was chosen. `base/provable.py` gives half of the time, less 2 s, to the suspicion and half to the proof. That asks for 20 s at 0.01%, and 9 s at 0.02%.
 
+On real processes, with 0.01% promised in 20 s, eight such faults were alerted in 4 to 14 s, and a mended fault's alert resolved after 50 s.
+
 The rule does not know the topology. It takes the odds for twenty switches, where 12,000 need two fifths more losses, and it takes a rack that can be sent 48,000 probes a second.
