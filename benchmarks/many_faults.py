@@ -8,7 +8,7 @@ owners would have needed. Then it prints what each page cost. See journal/a-thou
 
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -45,7 +45,8 @@ class Trace:
     """Each count is by the span of SPAN_S in which it fell."""
 
     def __init__(self, stack: ExitStack) -> None:
-        self.cpu_s, self.trials, self.sent = (defaultdict[int, Counter[str]](Counter) for _ in range(3))
+        self.trials, self.sent = defaultdict[int, Counter[str]](Counter), defaultdict[int, Counter[str]](Counter)
+        self.cpu_s = defaultdict[int, dict[str, float]](lambda: defaultdict(float))
         self.counts_begun = defaultdict[str, list[float]](list)  # by switch
         self._owner: Localizer | None = None
         self._now, self._stack, self._sampled = 0.0, stack, set[tuple[Localizer, int]]()
@@ -90,7 +91,7 @@ class Trace:
         return np.asarray(rows)
 
 
-def print_by_span(what: str, counts: dict[int, Counter[str]]) -> None:
+def print_by_span(what: str, counts: Mapping[int, Mapping[str, float]]) -> None:
     names = sorted({name for span in counts.values() for name in span})
     spans = [span for span in sorted(counts) if span >= 0]
     print_table([what, *names], [[SPAN_S * it, *(counts[it][name] / SPAN_S for name in names)] for it in spans])
@@ -106,8 +107,8 @@ def print_pages(record: Record, trace: Trace, until: float) -> None:
         groups[f"{record.layout.tier_of(spec.switch)}, {spec.rate:.1%}"].append(row)
     rows = []
     for name, own in sorted(groups.items()):
-        took_s = np.array(own)[:, 0]
-        rows.append([name, len(own), (took_s <= 10).sum(), np.isfinite(took_s).sum(), *np.median(own, axis=0)])
+        times = np.array(own)[:, 0]
+        rows.append([name, len(own), (times <= 10).sum(), np.isfinite(times).sum(), *np.median(own, axis=0)])
     medians = "median s", "s to a count", "counts begun", "marked drops", "all drops"
     print_table(["faults", "of", "in time", "paged", *medians], rows)
 
