@@ -540,3 +540,65 @@ Most belong to their commit's subject. Two do not, and both came with `4fbd989d`
 | --- | --- |
 | the drill `two-buildings` has eight hosts in its faulty rack, and not two | no design can page 0.1% in time in every run there ([FLEET1](bugs/FLEET1.md)). Its events, seed and limits are the same |
 | a case of `test_ipv6_addresses` expected an IPv6 address to be dropped | that was the bug ([SET3](bugs/SET3.md)). `test_dropped_input` demands the refusal |
+
+## The allowances gained from `ebbdb235` to `ce5227de`
+
+By a reader who wrote none of them, by reading only. None was removed: any simulation may rely on one, and there was no time to run them all. So each excuse below still stands.
+
+| allowance | verdict |
+| --- | --- |
+| `either`: a ToR all of whose links are dead or shut, and one at least dead | true, and in the manual's table. The same bytes are shown |
+| `either`: `rack_off`, where the ToR drops before it copies | true, and the same bytes are shown. It is a page for sound gear, which P14 forbids, and the known issues say so |
+| `either`: `switched_off` for a bare rail | true: its prober has no other way to send |
+| `either`: `switched_off` for a switch whose uplinks are all shut | true, but **wider than the manual,** which has it for a ToR in two levels. It also passes a spine, and a fabric with `egress: all`, which tells the two apart |
+| `either`: a switch that fell silent within 2 s of a fault at another that the page lists | **an excuse in its width.** The manual has it only without IP-in-IP, for a twin that drops the silent switch's share. Any fault of any kind or rate passes, on any fabric, and a mirror that stops counts as silence, against P14 |
+| `either`: a queue like one with WRED | **partly an excuse.** It goes by the page's own evidence, so a page that happens to list only replies passes though the queue drops loopbacks too. No test shows the same bytes, and P18 says that congestion is never critical |
+| `either`: `hosts_and_mirror` needs a ToR that answers no probe; one family's loss is not total | stricter |
+| `notices`: `blind` when every top switch or prober takes everything; `unreachable` for what has no host below it or has lost its last uplink; `slow_replies` behind a storm | true, and as the runbook words them |
+| `notices`: `blind` and `prober_loss` for a prober that is cut from the fabric | `prober_loss` is true. `blind` passes while another prober still works, as it already did for any failed node: **an excuse** |
+| `notices`: `host_port_silent` for a rack's firewall | true of a server with a port elsewhere. One such server makes it pass for the whole rack |
+| `notices`: `ambiguous_loss` at the twins of an unlisted switch with a fault | true of loss, but **too wide:** the switch need only have been unlisted in some reading of the run, not in that one |
+| `notices`: `unreachable` is owed in place of `out_of_service`, and of `link_shut` or `decap_limited` where no host is below | as strict: one notice is still owed, and no probe can tell those causes apart |
+| `added_details.py` | it hides no false statement, since the checks still see every event. But it also drops an update that takes a detail back, so the four files that use it **cannot see details that come and go.** `no_update_storms` bounds those only in runs that get every check |
+| `coverage`, `matching`: a switch that is not in the topology need not be shown, and its alert may end | true. Only the simulator sets `unlisted` |
+| `coverage`: a mirror that stops for one family leaves its switch observed | true, and the switch still may not read healthy |
+| `downtime.at`: a deadline starts afresh while one fabric's own probers are all down | true, since nothing probes it, and its switches may not read healthy then. It is **wider than P5,** which says that one failed node excuses no deadline |
+| `precision`: no fault is judged whose 10 s end after the run was cut | true, but a test that is cut short checks no part or rate |
+| `precision`: a class may name a family; `pauses`: other ports may be listed beside a host's storm, and either leg of a bond | true. For a host's storm nothing bounds the other ports |
+| `load`, `injection`, `reach`: fabrics with no NIC, one family, links within a level | true. `probe_load` checks nothing without NICs |
+| `ordering.alerts_acknowledged`: an alert that came and went without a quorum | true by P116. Its 3 s were fitted to one run |
+| the audit: a page may precede the feed; outages of over 60 s are left out of the healthy share | true by P115 and P26 |
+| the audit's table lists only promises that a check stands for | it **no longer shows** the others as `not checked`, unless their check was skipped |
+| `answers/draw.py`: full-size packets on the way up | an excuse, since removed |
+
+One older gap showed too. `overdue_never_healthy` is content if either end of a faulty link is not healthy, so it misses a leaf that reads healthy above an alerted ToR ([REA3](bugs/REA3.md)).
+
+## Expected failures that were put back
+
+ALR9, REA3, CLI13, N115, REG4, CORE3, LIFE4, LOUD11, REG2, N532, N966, TRU21 and W2 each have one again, and their files give the seeds. All thirteen still show. [FULL1](bugs/FULL1.md) has none.
+The simulations are in `test_still_wrong.py`. Each stops at the first of many seeds that fails, so a change of the draws does not turn it green.
+
+## The changes since `ce5227de`
+
+By a reader who wrote none of them, by reading only. No checker in `checks/` or `audit/` changed, and no test that passed became an expected failure.
+
+| what | verdict |
+| --- | --- |
+| the drill `two-buildings` | **rightly replaced, but not as strict.** See below |
+| `test_fired_again` | rightly replaced: it demanded the false all-clear of [PAGE21](bugs/PAGE21.md). The same assertions now follow real ends |
+| `test_servers_ports`, a server that has moved | as strict: an empty rack's drain is no longer `safe` to begin with, so another server shows the same change of both verdicts |
+| `test_ipv6_addresses` | rightly dropped: that input is now refused, and a test demands it |
+| `test_careless_files` | stricter: the old input is now refused for another field, and each of the two refusals has a case |
+| `test_power`, `test_sound_gear`, `test_repair_desk`, `answers/draw.py` | stricter |
+| `answers/truth.py` | stricter: a dead switch counts as dropping, and links between buildings count. It skips only racks that no cable joins |
+| `test_members`; the lab's exporter, which now counts packets | as strict: the old cases keep their verdicts, with samples that are dated |
+| `sim/ledger.py` calls the real ledger's rule for barring an event | the same rule, term by term |
+| `make_sample.py` keeps only alert events of its webhook | as strict for the older samples, which are never made again |
+| `test_standing_in`, `test_restarted_peer`, `test_kept_pages`, `test_owed`, `test_clocks`, `test_out_of_view_after_a_restore`, two `conftest`s, the lab's desks and director, and imports | only how they reach the code |
+
+**`two-buildings`.** [FLEET1](bugs/FLEET1.md)'s arithmetic is right. With 36,000 probes, 20 losses come from 0.02% with a chance of 6.5e-5 and 21 with 2.2e-5, against e^-10 = 4.5e-5. Loss of 0.1% takes fewer than 21 once in 371.
+With all 40,000 probes of the 10 s it is still once in 1,360. To miss only once in 10,000, a page must come at 16 losses, and 0.02% would then page once in 320. So at that cap no design passes the old drill in every run.
+
+But that explains one failure in 371, and the drill failed about one run in 14. The rest is the product's, as are the late pages at four NICs. The new drill is easier, and no drill now times a fault in a rack of two NICs.
+Two simulations keep the old demand, and FLEET1 must stay open while such a rack reads `healthy`. The one for two hosts passes by luck: at 3% of pages late, new draws fail one of its twelve seeds about three times in ten.
+A fault of 0.3% in a rack of two NICs would put that case back on real processes, with room to spare.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_production_seeds.py`, `tests/localizer/test_healthy.py::test_a_link_whose_ends_are_healthy_loses_less_than_the_view_says_it_may`
+- **Test:** `tests/localizer/test_healthy.py::test_a_link_that_by_chance_loses_half_of_what_is_due_has_an_end_that_is_not_healthy` for what is left; `tests/lab/sim/test_production_seeds.py`, `tests/localizer/test_healthy.py::test_a_link_whose_ends_are_healthy_loses_less_than_the_view_says_it_may`
 
 **How it showed.** In `production:61000028` a spine's link lost 0.12%, and in `production:61000033` a spine's chip lost 0.3% beside a dead border. Every mirror was policed.
 Neither was paged, and each read healthy for one or two readings, 11 s after it began.
@@ -22,3 +22,5 @@ So the test was wrong. It now shows that, and puts the same fault on each of the
 That floor is now a true upper limit, which it was not while it ignored the losses ([the journal](../earned-healthy.md)).
 
 **What remains** is that a link between that bound and the due rate can be paged late, and both of its ends read healthy meanwhile. The drills' check still counts that.
+
+**It has an expected failure again.** The test of `ebbdb235` is back, and still fails. The weaker statement is true, but P26 was not changed, and a link that is due an alert can have two healthy ends.

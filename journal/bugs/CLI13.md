@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_two_faults.py::test_a_loud_uplinks_alert_does_not_hide_loss_on_its_whole_tor`
+- **Test:** `tests/lab/sim/test_still_wrong.py::test_a_fault_is_paged_in_time_beside[a loud uplink of its ToR]` for what is left; `tests/lab/sim/test_two_faults.py::test_a_loud_uplinks_alert_does_not_hide_loss_on_its_whole_tor`
 - **Known issue:** While one of a ToR's uplinks loses much, loss of up to 3% on the whole ToR may not join its alert. If that link is in maintenance, nobody is paged.
 - **Found by:** an independent test of maintenance, on real processes
 
@@ -19,3 +19,5 @@
 **Two more causes are mended.** The screen did suspect the ToR, but the link was proved again within half a second, which ended the suspicion. It now gets 3 s of the suspected probes.
 And the second fault's losses on the link were left out while its probes there were counted, so 0.2% read as 0.09% and never paged. The test passes, but that is partly luck: on three unused seeds 0.2% was in time once.
 What slows it is traced. The link's losses at the ends of runs count as a host's policer's, and its scattered ones count for nothing (`policers._count`). So the rack gets a false limit of about 3,000 replies a second, and the second fault loses one marked probe a second.
+
+**It has an expected failure again.** The ToR loses 0.1% of its replies beside an uplink that loses 30%. On seeds 1 to 4 the alert named only the link after 10 s, which is a false statement. Without the link's fault, seeds 1 to 6 paged within 2.2 s. At 0.2%, one seed of four failed.

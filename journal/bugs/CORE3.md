@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_nearly_dead.py`, `tests/lab/sim/test_stopped_tors.py::test_a_tor_that_lets_one_packet_in_ten_thousand_through_is_paged`
+- **Test:** `tests/lab/sim/test_still_wrong.py::test_a_tor_that_lets_a_stray_probe_through_is_paged_on_every_seed` for what is left; `tests/lab/sim/test_nearly_dead.py`, `tests/lab/sim/test_stopped_tors.py::test_a_tor_that_lets_one_packet_in_ten_thousand_through_is_paged`
 
 **How it showed.** In `production:9100009` a ToR with ERSPAN I and no egress copies drops 99% as packets leave. It is paged neither before nor after [the changes for scarce probes](../scarce-probes.md).
 
@@ -29,4 +29,6 @@ A lone reply to a follow-up probe now counts only if it was seen to leave the To
 
 **Left.** A stray loopback can still keep such a ToR from being paged.
 
-**Its expected failure is gone, but the bug is not closed.** The case `[a stray loopback]` passes since the draws moved; nothing is known to have mended it. No test now shows the bug.
+**Its expected failure is gone, but the bug is not closed.** The case `[a stray loopback]` passes since the draws moved; nothing is known to have mended it.
+
+**It has an expected failure again.** Three runs of ten had no page in 10 s, so the test tries up to 30 seeds. The cause of those three was not traced. One of six at 99.985% failed too, and none of twelve at 99.97% or 99.98%.

@@ -17,3 +17,5 @@ On two simulated seeds of 1,200 switches at a lean pace, `partial` was 2.6% and 
 **Fix of the false `healthy`.** The test now follows from `promise.miss_chance`: see [the journal](../earned-healthy.md). A ToR needs 9,210 probes where it needed 6,250.
 
 **Left.** A machine that cannot send over nine tenths of the plan now reads `partial` at every ToR, and the few late pages were not traced. Neither shows below full size.
+
+**It has no expected failure.** Its old one showed the false `healthy`, which is mended, and now passes by arithmetic and not by luck. A ToR with too few probes rightly reads `partial`, so a small test could only demand a false `healthy`. What is left is [X12](X12.md)'s shortage of CPU at full size. No seed was tried.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** other
-- **Test:** `tests/lab/sim/test_sound_gear.py`, `tests/lab/sim/test_look_alikes.py::test_a_sound_tor_is_not_paged_if_its_mirror_stops_just_as_its_hosts_drop_everything`
+- **Test:** `tests/lab/sim/test_still_wrong.py::test_a_sound_tor_that_answers_no_probe_is_not_paged_if_its_mirror_stops_as_its_hosts_fall_silent` for what is left; `tests/lab/sim/test_sound_gear.py`, `tests/lab/sim/test_look_alikes.py::test_a_sound_tor_is_not_paged_if_its_mirror_stops_just_as_its_hosts_drop_everything`
 - **Found by:** an attack on the fix for L14
 
 **How it showed.** In the simulator, with no IP-in-IP. It is the price of the fix for [L14](L14.md).
@@ -22,3 +22,5 @@ are ruled out there.
 **What is left.** A ToR whose control plane filters those probes still gets the page with both causes, since a dead one must page. That page is true.
 
 **Filed as a limit.** The page says only what is true of both causes, and no packet that hopsight sends tells them apart on such gear. An ICMP echo would help only where the filter passes that, and was not built.
+
+**It has an expected failure again.** The page is true, but P14 and P17 forbid it. It came on each of seeds 1 to 4.

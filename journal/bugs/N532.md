@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_unplaced_loss.py::test_a_tor_is_not_named_for_a_black_hole_of_a_leaf_without_ip_in_ip`, `tests/lab/sim/test_unplaced_loss.py::test_a_leaf_without_ip_in_ip_is_named_for_its_black_hole`, `tests/lab/sim/test_unplaced_loss.py::test_a_tors_own_black_hole_is_not_put_on_its_link_to_the_other_leaf`, `tests/lab/sim/test_unplaced_loss.py::test_the_other_leaf_is_not_paged_for_the_replies_that_a_tor_eats_at_random`, `tests/lab/sim/test_unplaced_loss.py::test_a_tors_black_hole_that_leaves_its_copies_is_not_missed`
+- **Test:** `tests/lab/sim/test_still_wrong.py::test_a_fault_is_paged_in_time_beside[a leaf without IP-in-IP]` for what is left; `tests/lab/sim/test_unplaced_loss.py::test_a_tor_is_not_named_for_a_black_hole_of_a_leaf_without_ip_in_ip`, `tests/lab/sim/test_unplaced_loss.py::test_a_leaf_without_ip_in_ip_is_named_for_its_black_hole`, `tests/lab/sim/test_unplaced_loss.py::test_a_tors_own_black_hole_is_not_put_on_its_link_to_the_other_leaf`, `tests/lab/sim/test_unplaced_loss.py::test_the_other_leaf_is_not_paged_for_the_replies_that_a_tor_eats_at_random`, `tests/lab/sim/test_unplaced_loss.py::test_a_tors_black_hole_that_leaves_its_copies_is_not_missed`
 - **Found by:** a tester of the localizer's fixes
 - **Known issue:** Where a ToR or one of its leaves ends no IP-in-IP, a black hole for replies may not be alerted: in the ToR if it takes under about 4% of the flows, or acts as they leave; on the link or in the leaf if it takes under about a fifth, or probes are capped; and on the link while a leaf of that pod has one too.
 
@@ -41,3 +41,5 @@ Both new tests failed without it.
 **Since [CORE2](CORE2.md)** a ToR's own hole of 5% is paged there too, after 2.9 s, if it acts as replies come in. The open test's acts as they leave, and so takes the loopbacks on the one link that they can test. That link's leaf then stayed a rival.
 
 **Fourth fix.** Once a count has cleared all of a ToR's uplinks, their far ends are no rivals either. That test's hole of 10% was then paged on three unused seeds of three. Smaller holes were not tried, and what is left has no test.
+
+**It has an expected failure again.** The leaf eats 5% of the flows from one ToR. Seeds 1 to 4 had no alert, and with IP-in-IP seeds 1 to 6 paged within 1.3 s. A ToR's own hole of 1% was paged on seeds 1 to 6, as its link or the ToR itself.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/localizer/test_all_clear.py::test_an_all_clear_that_is_nearly_due_gets_most_of_a_policed_mirrors_room` and those after it, `tests/localizer/test_spells.py`
+- **Test:** `tests/lab/sim/test_still_wrong.py::test_an_alert_resolves_in_time_behind_policed_mirrors_while_analyzers_fail_in_turn` for what is left; `tests/localizer/test_all_clear.py::test_an_all_clear_that_is_nearly_due_gets_most_of_a_policed_mirrors_room` and those after it, `tests/localizer/test_spells.py`
 - **Found by:** a sweep of new seeds
 - **Known issue:** Behind policers, a mended fault's alert can stay open for over 60 s: about one in 50 while nodes fail every 8 s.
 
@@ -46,3 +46,5 @@ It now divides them by the probes of the spell. [open-faults.md](../open-faults.
 A policer had been taking small copies just then, so the bar was -0.33 or -0.39, and a sound mirror never passed it. The bar is now at least 0 (`tests/localizer/test_retest.py`). In ten other large runs the all-clear of every fault that was alone at its switch came within 57 s.
 
 **Fifth fix.** A trial that rested while a prober shed lost most of its clean time: see [DECI12](DECI12.md). No run at full size has been made since.
+
+**It has an expected failure again.** A leaf's 0.2% is mended, every mirror is policed to 1,500 copies a second, and one of two analyzers is killed every 8 s. On none of seeds 1 to 6 had it resolved 60 s after the repair; at 2,500 copies a second, two of six were late. Without the failures those seeds resolved within 32 s. Which rule holds the alert open was not traced.

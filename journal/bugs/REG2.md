@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_stalled_hosts.py::test_the_fault_is_found[replies come seconds late]`
+- **Test:** `tests/lab/sim/test_still_wrong.py::test_quiet_loss_of_late_replies_is_paged_at_a_tor_without_egress_copies` for what is left; `tests/lab/sim/test_stalled_hosts.py::test_the_fault_is_found[replies come seconds late]`
 
 **How it showed.** This test passed at `fd35bc44`, and failed from `093fb3be`.
 
@@ -25,3 +25,5 @@ That seed now pages in time, but only because the draws have moved, so no test s
 **A second cause, fixed.** With the new draws the test failed `outcomes_decided`: 1,441 probes that the hosts had dropped read `insufficient_evidence`, where 1,373 are allowed.
 A reply that came home just before the prober's report had no copy yet, so nothing dated it, and its copies counted as missed. Up to 23% of one kind seemed missing, from a mirror that loses 1%.
 Such a reply is now dated by the report (`with_late_replies_dated`). The probing is unchanged.
+
+**It has an expected failure again.** Without egress copies, seeds 1 to 4 had no alert, and with prompt hosts seeds 1 to 6 paged within 2.8 s. With egress copies, two seeds of four had no page.

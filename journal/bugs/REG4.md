@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_old_leads.py`, `tests/lab/sim/test_swept_seeds.py`
+- **Test:** `tests/localizer/test_rate.py::test_no_rate_is_given_that_its_own_interval_allows_to_be_over_four_times_the_truth` for what is left; `tests/lab/sim/test_old_leads.py`, `tests/lab/sim/test_swept_seeds.py`
 
 **How it showed.** `production:64200001` warns of a sound leaf, `real-gear:64200008` gives a fifth of the rate, and `production:64400126` pages twice for one fault; none did so at `fd35bc44`. In `production:64400153` an unpaged black hole of 0.1% reads healthy, as it did then. Each was seen on a tree between that commit and `ac704699`.
 
@@ -43,3 +43,5 @@ That now takes e^8 while the rest lose too (`tests/localizer/test_rate.py::test_
 
 Faults that take only one size read as before. **This is not shown to be that run's cause,** since it is rare, and the run's record was not kept. It did not repeat in 14 real runs or 200 simulations at `ce5227de`.
 Left to try: have the experiment send more of the kind that gave the rate.
+
+**It has an expected failure again.** Three hand-built losses in 1,155 probes give an `estimate` of 0.26%, five times the low end of its own interval. The test accepts no rate at all there. It does not show the failure of `underlay`.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/lab/sim/test_on_some_seeds.py::test_a_fault_that_spreads_to_the_whole_tor_pages_though_that_was_listed_as_a_cause`
+- **Test:** `tests/lab/sim/test_still_wrong.py::test_a_fault_that_spreads_to_the_whole_tor_pages_though_its_loss_only_doubles` for what is left; `tests/lab/sim/test_on_some_seeds.py::test_a_fault_that_spreads_to_the_whole_tor_pages_though_that_was_listed_as_a_cause`
 - **Found by:** a second reading of the excuse in `growth_is_said`
 
 **How it shows.** A ToR loses 0.1% on one uplink, and its other leaf loses as much, so the page lists the whole ToR as a second cause ([N123](N123.md)). The whole ToR then begins to lose 0.4%.
@@ -23,3 +23,5 @@ In one of them an update of the leaf's alert also listed three probes that the l
 **Now.** The test passes on all six seeds, five of them within 2.5 s and the first after 7.8 s. Which of that day's changes did it was not traced, so the known issue stays.
 
 That was luck: the page came only if a proof happened to widen, and on one seed none did once the draws had moved. A link that lists its switch as a cause now pages when its loss triples, and all six page within 1.4 s.
+
+**It has an expected failure again.** With 0.1% on the whole ToR, and not 0.4%, none of seeds 1 to 4 paged again. One named the whole ToR without `grew`, and three said nothing new. At 0.4% all four paged.

@@ -1,8 +1,8 @@
 # W2: Congestion pages as loss if a full queue drops most of what meets it
 
-- **State:** fixed
+- **State:** partly fixed
 - **Kind:** wrong answer
-- **Test:** `tests/lab/sim/test_full_queues.py::test_a_queue_that_drops_most_of_a_run_is_not_taken_for_an_outage`, `tests/localizer/test_deep_queue.py`, `tests/lab/sim/test_full_queues.py::test_one_that_drops_all_of_it_is_listed_beside_outages`, `tests/lab/sim/test_sound_gear.py::test_a_queue_that_drops_everything_while_it_is_full_is_never_said_to_be_ruled_out`
+- **Test:** `tests/lab/sim/test_still_wrong.py::test_a_queue_that_drops_everything_while_it_is_full_pages_nobody` for what is left; `tests/lab/sim/test_full_queues.py::test_a_queue_that_drops_most_of_a_run_is_not_taken_for_an_outage`, `tests/localizer/test_deep_queue.py`, `tests/lab/sim/test_full_queues.py::test_one_that_drops_all_of_it_is_listed_beside_outages`, `tests/lab/sim/test_sound_gear.py::test_a_queue_that_drops_everything_while_it_is_full_is_never_said_to_be_ruled_out`
 - **Found by:** the simulator
 
 **How it showed.** In the simulator, queues that dropped 75% paged 5 ToRs of 6.
@@ -33,3 +33,5 @@ But an outage of 0.1%, which is due in 10 s and had been paged after 3.4 to 6.2 
 **Closed by a weaker statement.** The page stays, since both its causes drop packets at that switch. But above a loss of 20% it still said that congestion was ruled out, in three runs of three.
 No page for whole runs that are lost after their copies says so now, at any rate.
 On one of two new seeds a queue that drops 92% was paged too, with both causes.
+
+**It has an expected failure again.** The page is true, but P18 says that congestion is never critical, so the bug is only partly fixed. It came on each of seeds 1 to 4.

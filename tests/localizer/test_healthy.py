@@ -540,3 +540,9 @@ def test_the_view_claims_nothing_of_loss_that_spares_the_loopbacks_which_count_a
     untested = " ".join(bench.watch.surveyor.report([], [], {}, Avoided(), bench.now).untested)
     [size] = re.findall(r"spares packets of ([\d,]+) bytes", untested)
     assert int(size.replace(",", "")) <= MTU - IP_BYTES * int(hops.max())
+
+
+def test_a_link_that_by_chance_loses_half_of_what_is_due_has_an_end_that_is_not_healthy(bench):
+    """Of the nine losses that the least due rate gives in a window, as few as four come once in fifteen."""
+    Timeline(bench).run(12, lost=(4 / WINDOW_S, bench.loopbacks(LEAF, TOR)))
+    assert {bench.reason(LEAF), bench.reason(TOR)} != {Reason.watched}, "both ends read healthy"

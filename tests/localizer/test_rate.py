@@ -223,3 +223,16 @@ def test_probes_whose_loss_cannot_be_told_from_their_hosts_do_not_thin_a_tors_ra
         bench.send(bench.loopbacks(tor), 3)
         bench.send(bench.to_hosts(tor), 3)
     assert read(bench, tor, 0.02).of == 12 * 24
+
+
+def test_no_rate_is_given_that_its_own_interval_allows_to_be_over_four_times_the_truth(bench):
+    route = bench.loopbacks(SPINE)[:1]
+    for _ in bench.rounds(0.375):  # each has one loss
+        bench.drops.clear()
+        bench.send(route, 8)
+        bench.drop(SPINE, 1, behind="border-*")
+        bench.send(route, 1, run=1)
+    part = Part(kind="loss", loss=Loss.measured(9, 9000))
+    fault, _ = Events(bench.evidence).read_signature(bench.number[SPINE], part)
+    rate = Findings(bench.evidence, fault, bench.now).rate
+    assert not rate or rate.loss.estimate <= 4 * rate.loss.low, "it gives a rate from too few losses"
