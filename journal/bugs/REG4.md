@@ -41,7 +41,7 @@ That now takes e^8 while the rest lose too (`tests/localizer/test_rate.py::test_
 | 9,000 probes: over 4 times too high | 6.3 | 1.1 |
 | 18,000 probes: over 2.5 times too high | 14 | 1 |
 
-Faults that take only one size read as before. **This is not shown to be that run's cause,** since it is rare, and the run's record was not kept. It did not repeat in 14 real runs or 200 simulations at `ce5227de`.
+Faults that take only one size read as before. At first the higher odds also held where small probes lose less, and `test_what_is_said` showed that this gave a tenth of the rate for bit errors. They do not hold there now. **This is not shown to be that run's cause,** since it is rare, and the run's record was not kept. It did not repeat in 14 real runs or 200 simulations at `ce5227de`.
 Left to try: have the experiment send more of the kind that gave the rate.
 
 **It has an expected failure again.** Three hand-built losses in 1,155 probes give an `estimate` of 0.26%, five times the low end of its own interval. The test accepts no rate at all there. It does not show the failure of `underlay`.

@@ -56,7 +56,7 @@ def node_leaves_at(monkeypatch, role: str, trouble: str, for_s: float) -> float:
     node = object.__new__(runtime.Node)
     node.transport = SimpleNamespace(label=own.label, live=own.live, awaits=lambda role: own.awaits(role, now))
     node.topology, node.running = SimpleNamespace(outdated=False, filed=0), True
-    vars(node).update(_role=role, _served=True, _wait=wait, _wind_up=leave)
+    vars(node).update(_role=role, _served=True, _wait=wait, _wind_up=leave, _certificate_ends_at=None)
     monkeypatch.setattr(runtime, "log", SimpleNamespace(info=lambda *_, **__: None))
     finished = None if role == LOCALIZER else lambda: not own.live(PROBER)
     with suppress(Left):

@@ -85,3 +85,15 @@ def test_hosts_that_come_back_from_repair_do_not_add_up(file: Path) -> None:
         assert replace_topology(file, site(hosts(first, first + 4)), False)
     assert replace_topology(file, site(), False)
     assert list(file.parent.iterdir()) == [file]
+
+
+def test_a_pod_may_not_lose_its_name_since_its_rules_on_probing_would_lapse(file: Path) -> None:
+    def in_pod(name: str) -> TopologyFile:
+        described = read_model(file, TopologyFile)
+        described.switches[-1].pod = name
+        return described
+
+    assert replace_topology(file, in_pod("Hall 1"), True)
+    with pytest.raises(BadInput, match="the pod Hall 1 would get another name"):
+        replace_topology(file, in_pod("Hall 1 (east)"), False)
+    assert replace_topology(file, in_pod("Hall 1 (east)"), True)

@@ -75,7 +75,7 @@ def check(
         print(f"  not tested: {sentence}")
     config = load_config(config_file) if config_file else None
     promise, probing = (config.promise, config.probing) if config else (Promise(), Probing())
-    if small := small_racks(fabric, promise, probing):
+    if small := [fabric.names[tor] for tor in small_racks(fabric, promise, probing)]:
         print(f"  not sure: {caveat(promise, probing)}: {some(small)}")
 
 

@@ -17,11 +17,11 @@ def most_nics(promise: Promise, probing: Probing) -> int:
     return int(FEW_DROPS / (promise.loss * (promise.seconds - FOLLOW_UP_S) * probing.nic_cap))
 
 
-def small_racks(fabric: Fabric, promise: Promise, probing: Probing) -> list[str]:
-    """The names of their ToRs."""
+def small_racks(fabric: Fabric, promise: Promise, probing: Probing) -> np.ndarray:
+    """The numbers of their ToRs."""
     tors = np.arange(fabric.first_tor, len(fabric))
     nics = np.diff(fabric.rack_start) / (1 + (fabric.partner[tors] != tors))
-    return [fabric.names[tor] for tor in tors[(nics > 0) & (nics <= most_nics(promise, probing))]]
+    return np.asarray(tors[(nics > 0) & (nics <= most_nics(promise, probing))])
 
 
 def caveat(promise: Promise, probing: Probing) -> str:

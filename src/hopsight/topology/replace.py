@@ -45,6 +45,13 @@ def _removed(path: Path, old: TopologyFile, new: TopologyFile, earlier: Parts) -
             f"{path}: is unchanged, since a prober would go or gain a link, such as {' to '.join(min(changed))}."
             " If that is right, change the configuration to suit, and import once with --allow-removals"
         )
+    pods = {switch.name: switch.pod for switch in new.switches}
+    former = {switch.pod for switch in old.switches if switch.name in pods} - {"", *pods.values()}
+    if former:
+        raise BadInput(
+            f"{path}: is unchanged, since the pod {min(former)} would get another name, and a rule on probing for it"
+            " would no longer hold. Pause probing if it has one, import once with --allow-removals, and give it anew"
+        )
     kept, removed = _parts(new), {}
     devices = {*new.hosts, *new.probers, *(switch.name for switch in new.switches)}
     for what, before in _parts(old).items():

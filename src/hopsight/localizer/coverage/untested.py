@@ -36,7 +36,7 @@ def sentences(evidence: Evidence, is_overloaded: bool) -> list[str]:
         "the ports of hosts that are off, and links that are shut",
         f"classes of traffic other than {', '.join(queues)}",
     ]
-    if small_racks(fabric, site.promise, site.probing):
+    if len(small_racks(fabric, site.promise, site.probing)):
         always.append(caveat(site.promise, site.probing))
     always += [f"IPv{it}, in which some prober has no address" for it in unprobed_families(fabric)]
     return always + [OVERLOADED] * is_overloaded + [UNVISITED] * (not evidence.can_loop.all())

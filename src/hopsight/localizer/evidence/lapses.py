@@ -22,9 +22,10 @@ NO_LAPSE: Lapse = -math.inf, -math.inf
 
 
 def has_probed(fabric: Fabric, baseline: Baseline) -> bool:
-    """Whether a report shows probes to its racks' hosts or, if the racks have none, loopbacks."""
+    """Whether a report shows probes to its racks' hosts, or loopbacks if a rack has no host. Its other racks may all be
+    excluded."""
     is_empty = fabric.is_empty_rack[fabric.first_tor + baseline.first_rack :][: len(baseline.racks)]
-    return bool(baseline.hosts[:, SENT].any() or (len(baseline.loopbacks) and len(is_empty) and is_empty.all()))
+    return bool(baseline.hosts[:, SENT].any() or (len(baseline.loopbacks) and is_empty.any()))
 
 
 class Lapses:

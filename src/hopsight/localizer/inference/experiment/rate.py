@@ -190,7 +190,9 @@ def _without_milder(
         # And a fault that spares large probes is rarer still than such luck.
         may_be_few = axis + PLACE + 1 != SIZE or not is_milder.ravel()[1]
         # Later probes of the other kinds cannot correct a rate of one kind, so it must be plain that those differ.
-        kept, is_plain = own[~is_milder].sum(), (odds * is_milder).max() > RIVAL_ODDS
+        # That small probes lose less needs no more showing, since bit errors do so.
+        kept, spares_small = own[~is_milder].sum(), axis + PLACE + 1 == SIZE and may_be_few
+        is_plain = spares_small or (odds * is_milder).max() > RIVAL_ODDS
         if (may_be_few and kept >= LARGE_SHARE * own.sum()) or (is_plain and kept >= 2 * LEAST_EVENTS):
             is_taken = is_taken & ~is_milder
     return is_taken
