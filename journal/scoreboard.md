@@ -724,3 +724,20 @@ real-gear, late or partial: alerts_in_time 10, notices_in_time 4, healthy_when_q
 whisper, WRONG: every_alert_precise 1
 whisper, late or partial: alerts_in_time 5, healthy_when_quiet 3
 ```
+
+## cb4b4f25, against ce5227de, at full size
+
+`larkfield-production`, alternately, on one virtual machine of 32 EPYC cores, by the acceptance judge. Each pair has its events moved on by 46, 92 or 138 pods. **Every run fails,** since the machine sent only 21 to 30 million probes a second. None had a false alert.
+The new commit mends bugs, and was not meant to be faster.
+
+| commit | seed | in time, of 300 | p50, p99, worst s | `partial` | million probes a second | system cores | CPU-seconds withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ce5227de | 91201 | 291 | 3.8, 12.5, 15.2 | 95% | 21.0 | 18.9 | 467 |
+| ce5227de | 91202 | 298 | 3.2, 8.4, 11.6 | 90% | 27.3 | 20.2 | 93 |
+| ce5227de | 91203 | 300 | 3.0, 8.7, 9.9 | 84% | 30.1 | 20.6 | 11 |
+| cb4b4f25 | 91201 | 298 | 3.5, 9.7, 18.8 | 92% | 25.6 | 20.3 | 115 |
+| cb4b4f25 | 91202 | 298 | 3.1, 7.5, **never** | 89% | 28.6 | 20.4 | 20 |
+| cb4b4f25 | 91203 | 298 | 3.4, 8.7, 12.3 | 91% | 25.1 | 20.5 | 82 |
+
+The medians of the p99 are equal, at 8.7 s. But the new code's worst page is later in each pair, and three pairs cannot tell whether that is chance. In one run `tor-190-0` was proved and never paged. The records were not kept, so that is not traced.
+In two of its runs the judge also counted about 5% fewer readings of sound switches, for a reason that is not known.

@@ -3,32 +3,32 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (105)
+## Open, or partly fixed (114)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
 | [ALR7](ALR7.md) | With a dead member in each of a ToR's bundles, the second is missed (partly fixed) | late or missed | `lab/sim/test_bundles.py`, `lab/sim/test_sound_gear.py` |
-| [ALR9](ALR9.md) | One link that loses the least that is due is not bounded by `healthy` (partly fixed) | late or missed | `lab/sim/test_production_seeds.py`, `localizer/test_healthy.py` |
+| [ALR9](ALR9.md) | Behind policed mirrors, quiet loss on one link or chip can read healthy once it is overdue (partly fixed) | late or missed | `localizer/test_healthy.py`, `lab/sim/test_production_seeds.py` |
 | [ALR11](ALR11.md) | A bundle's faulty member can be missed, or told only as its switch (partly fixed) | late or missed | `lab/sim/test_open_details.py` |
-| [B-V2](B-V2.md) | Loss of only the largest packets on a ToR's way up is paged late (partly fixed) | late or missed | `prober/test_rates.py` |
+| [B-V2](B-V2.md) | A spine that loses only the largest packets on their way up is barely probed, and reads healthy (partly fixed) | late or missed | `prober/test_rates.py` |
 | [BUN1](BUN1.md) | A bad member of a bundle was warned of as the whole sound spine at its far end | wrong answer | none yet |
 | [CELL1](CELL1.md) | Under policed mirrors, several cells miss faults that one cell finds (partly fixed) | late or missed | `localizer/test_crowding.py`, `lab/sim/test_quiet_loss_still_missed.py` |
 | [CELL5](CELL5.md) | Most of the probes that a right alert lists can be a neighbour's (partly fixed) | other | `localizer/test_listing.py`, `lab/drill/test_end_of_record.py` |
 | [CELL7](CELL7.md) | While machines keep failing at full size, a few quiet faults are paged late (partly fixed) | late or missed | none yet |
 | [CHG4](CHG4.md) | A change of the probers' links or of the number of cells restarts the nodes (partly fixed) | late or missed | `cluster/test_translation.py` |
 | [CLEAR1](CLEAR1.md) | A bad link loses its alert when the switch that names it begins to lose a little (partly fixed) | wrong answer | `lab/sim/test_open_faults.py` |
-| [CLI13](CLI13.md) | A loud fault on a ToR's uplink hides loss on the whole ToR (partly fixed) | late or missed | `lab/sim/test_two_faults.py` |
+| [CLI13](CLI13.md) | A loud fault on a ToR's uplink hides loss on the whole ToR (partly fixed) | late or missed | `lab/sim/test_still_wrong.py`, `lab/sim/test_two_faults.py` |
 | [CORE1](CORE1.md) | A ToR that dies during a restart, just after all switches stopped ending IP-in-IP, is not paged | late or missed | `lab/sim/test_stops.py` |
-| [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged (partly fixed) | late or missed | `lab/sim/test_nearly_dead.py`, `lab/sim/test_stopped_tors.py` |
+| [CORE3](CORE3.md) | A ToR without egress copies that drops nearly everything is not paged (partly fixed) | late or missed | `lab/sim/test_still_wrong.py`, `lab/sim/test_nearly_dead.py`, `lab/sim/test_stopped_tors.py` |
 | [DET3](DET3.md) | A ToR's heavy loss towards silent hosts is a faint warning, or none (partly fixed) | late or missed | `lab/sim/test_open_details.py` |
 | [FAB4](FAB4.md) | Below a switch that corrupts everything, a second corrupting switch is not paged (partly fixed) | late or missed | `lab/sim/test_retests.py` |
 | [FAB10](FAB10.md) | Loss of only full-size packets is paged late, or not on bundles (partly fixed) | late or missed | `lab/sim/test_full_size_packets.py` |
-| [FEED1](FEED1.md) | Api nodes that fall behind many readers of a large fleet do not catch up | late or missed | none yet |
+| [FEED1](FEED1.md) | Api nodes that fall behind many readers of a large fleet do not catch up (partly fixed) | late or missed | `api/test_readers_behind.py`, `api/test_turns.py` |
 | [FLEET1](FLEET1.md) | Quiet loss towards a rack of one or two NICs is paged late (partly fixed) | late or missed | `lab/sim/test_fabrics.py`, `prober/test_whole_probers.py` |
 | [FLEET2](FLEET2.md) | A bare rail that drops before it copies is not always told from its prober (partly fixed) | late or missed | `lab/sim/test_fabrics.py` |
 | [FLEET3](FLEET3.md) | With no hosts, sound switches read partial for a second or two as a fault begins | other | `lab/drill/test_drills.py` |
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
-| [FULL1](FULL1.md) | At full size a few faults are paged late, and a full machine reads partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
+| [FULL1](FULL1.md) | At full size a few faults are paged late, one read healthy, and more switches read partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
 | [GAP7](GAP7.md) | After a long outage of the stores, its outcomes take over 10 s to arrive | late or missed | none yet |
 | [PFC1](PFC1.md) | A storm of pauses in a class that is not declared lossless can page sound switches | wrong answer | `lab/sim/test_pfc_storms.py` |
 | [PFC2](PFC2.md) | As a storm of pause frames ends, ports that only passed it on are named for some seconds (partly fixed) | wrong answer | `repair/test_pauses.py` |
@@ -46,20 +46,19 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [L16](L16.md) | Too few sound switches read healthy (partly fixed) | other | `lab/sim/test_policed_fabrics.py`, `localizer/test_healthy.py` |
 | [L17](L17.md) | `last_hop_loss` notices are missed in a large fleet (partly fixed) | late or missed | `localizer/test_notices.py` |
 | [LAB1](LAB1.md) | `tenth` fails on veths, where the lab drops probes that it then has no record of (partly fixed) | other | none yet |
-| [LIFE4](LIFE4.md) | A ToR's congestion hides 1% loss on its uplink | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
+| [LIFE4](LIFE4.md) | A ToR's congestion hides 1% loss on its uplink | late or missed | `lab/sim/test_still_wrong.py`, `lab/sim/test_heavy_loss_still_missed.py` |
 | [LOUD8](LOUD8.md) | A dead spine is not paged where packets are sprayed, or large probes leave no copies (partly fixed) | late or missed | `lab/sim/test_heavy_loss.py` |
 | [LOUD10](LOUD10.md) | Outages on a ToR's way to its hosts are not paged while those drop half | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
-| [LOUD11](LOUD11.md) | Loss on the way to hosts that never answer is not paged where copies are interleaved | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
+| [LOUD11](LOUD11.md) | Loss on the way to hosts that never answer is not paged where copies are interleaved | late or missed | `lab/sim/test_still_wrong.py`, `lab/sim/test_heavy_loss_still_missed.py` |
 | [LOUD12](LOUD12.md) | Long outages are not paged at a ToR without IP-in-IP that copies before it drops | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
 | [LOUD16](LOUD16.md) | A chip that drops all but the smallest packets on two links is not paged (partly fixed) | late or missed | `lab/sim/test_heavy_loss_on_links.py`, `lab/sim/test_on_some_seeds.py` |
 | [MIL1](MIL1.md) | At a million NICs, half of the sound switches read partial (partly fixed) | other | `lab/sim/test_above_the_pods.py`, `lab/sim/test_late_capture.py` |
 | [MIL2](MIL2.md) | At a million NICs, a reader of the outcomes falls behind (partly fixed) | late or missed | `ledger/test_ledger.py` |
-| [MIL3](MIL3.md) | At a million NICs, a ledger that has become slow can stay so, and hopsight blind | late or missed | none yet |
 | [N4](N4.md) | A fault is given too mild an alert, or reads healthy, on new seeds (partly fixed) | other | `lab/sim/test_claims.py` |
 | [N5](N5.md) | One due fault in ten never gets its alert on a simulated working day (partly fixed) | late or missed | `lab/sim/test_working_day.py`, `lab/sim/test_quiet_loss_still_missed.py` |
 | [N26](N26.md) | A leaf's quiet loss on its way up is not alerted beside a dead spine (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [N110](N110.md) | Below leaves that end no IP-in-IP, large packets are not tested on their way up | late or missed | `lab/sim/test_look_alikes.py` |
-| [N115](N115.md) | A ToR that no loopback visits, and that answers no ping, is paged with two causes if its mirror stops just as its rack falls silent (partly fixed) | other | `lab/sim/test_sound_gear.py`, `lab/sim/test_look_alikes.py` |
+| [N115](N115.md) | A ToR that no loopback visits is paged if its mirror stops just as its whole rack falls silent (partly fixed) | other | `lab/sim/test_still_wrong.py`, `lab/sim/test_sound_gear.py`, `lab/sim/test_look_alikes.py` |
 | [N116](N116.md) | Outages are not alerted at a switch whose deep queues are full too | late or missed | `lab/sim/test_look_alikes.py` |
 | [N121](N121.md) | With ERSPAN I, quiet loss on the way to stalled hosts is never alerted | late or missed | `lab/sim/test_stalled_hosts.py` |
 | [N123](N123.md) | A quiet fault beside a faulty leaf is alerted late, or put on one link (partly fixed) | other | `lab/sim/test_hidden_faults.py`, `lab/sim/test_side_by_side.py`, `lab/sim/test_claims.py`, `lab/sim/test_on_some_seeds.py` |
@@ -72,14 +71,14 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [N517](N517.md) | While just two analyzers are cut off from each other, sound switches read `partial` | other | `lab/sim/test_stutters.py` |
 | [N527](N527.md) | Beside a lossy prober, a top switch's page is not narrowed from a link to the switch (partly fixed) | other | `lab/sim/test_side_by_side.py` |
 | [N528](N528.md) | Black holes for replies at all ToRs of a pod are not all alerted (partly fixed) | late or missed | `lab/sim/test_side_by_side.py`, `lab/sim/test_heavy_loss_still_missed.py` |
-| [N532](N532.md) | A black hole at a leaf without IP-in-IP pages the sound ToR below it, or nothing (partly fixed) | late or missed | `lab/sim/test_unplaced_loss.py` |
+| [N532](N532.md) | A black hole at a leaf without IP-in-IP pages the sound ToR below it, or nothing (partly fixed) | late or missed | `lab/sim/test_still_wrong.py`, `lab/sim/test_unplaced_loss.py` |
 | [N541](N541.md) | Above ToRs without IP-in-IP, a mended leaf's alert stays open while its twin eats replies (partly fixed) | other | `lab/sim/test_unplaced_loss.py` |
 | [N645](N645.md) | At a slow Alertmanager, `HopsightBlind` is late | late or missed | `notify/test_slow_peer.py` |
 | [N673](N673.md) | When both leaves of a pod lose on their way down, there is no alert, and at equal rates no notice (partly fixed) | late or missed | `lab/sim/test_twin_leaves.py`, `lab/sim/test_heavy_loss_still_missed.py` |
 | [N890](N890.md) | Lossy switches read healthy while a prober's kernel refuses some sends (partly fixed) | late or missed | `lab/sim/test_own_drops.py`, `wire/test_interfaces.py` |
 | [N915](N915.md) | After a loss of writes, Alertmanager keeps a lost alert for 30 s though its fault has ended (partly fixed) | other | `notify/test_kept_pages.py`, `notify/test_present_state.py` |
 | [N916](N916.md) | When the stores' leader is paused, hopsight can be blind for about a second | other | `lab/sim/test_blindness.py` |
-| [N966](N966.md) | A mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `localizer/test_all_clear.py`, `localizer/test_spells.py` |
+| [N966](N966.md) | A mended fault's alert can stay open for over 60 s (partly fixed) | late or missed | `lab/sim/test_still_wrong.py`, `localizer/test_all_clear.py`, `localizer/test_spells.py` |
 | [N970](N970.md) | Where no switch ends IP-in-IP, most get no `decap_limited` notice (partly fixed) | late or missed | `lab/sim/test_total_loss.py` |
 | [O5](O5.md) | One stuttering node makes alerts late (partly fixed) | late or missed | `lab/sim/test_stutters.py` |
 | [OUT18](OUT18.md) | A store that returns without its disk cannot copy from the only other one that is up | late or missed | `ledger/store/test_early_second_failure.py` |
@@ -90,9 +89,9 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [OUT24](OUT24.md) | Without IP-in-IP, a leaf's black hole for replies pages the sound ToRs below it (partly fixed) | other | `lab/sim/test_cut_seeds.py`, `lab/sim/test_on_some_seeds.py` |
 | [OUT25](OUT25.md) | While the localizers are short of CPU, an alert can miss that its fault has grown | wrong answer | none yet |
 | [OUT26](OUT26.md) | Just after every node has restarted, a ToR's policer of IP-in-IP can get a warning for loss | wrong answer | none yet |
-| [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR may not be paged (partly fixed) | late or missed | `api/repair/test_verdicts.py`, `lab/sim/test_side_by_side.py` |
-| [REG2](REG2.md) | Quiet loss of replies that come seconds late can go unpaged (partly fixed) | late or missed | `lab/sim/test_stalled_hosts.py` |
-| [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds (partly fixed) | wrong answer | `lab/sim/test_old_leads.py`, `lab/sim/test_swept_seeds.py` |
+| [REA3](REA3.md) | While a ToR has an alert, its leaf's east-west loss from that ToR is unseen (partly fixed) | late or missed | `lab/sim/test_still_wrong.py`, `lab/sim/test_side_by_side.py` |
+| [REG2](REG2.md) | Quiet loss of replies that come seconds late can go unpaged (partly fixed) | late or missed | `lab/sim/test_still_wrong.py`, `lab/sim/test_stalled_hosts.py` |
+| [REG4](REG4.md) | Wrong answers among many faults, in sweeps of unused seeds (partly fixed) | wrong answer | `localizer/test_rate.py`, `lab/sim/test_old_leads.py`, `lab/sim/test_swept_seeds.py` |
 | [SIX1](SIX1.md) | Among many faults, a shut link was paged, and a spine's chip was warned of for its leaf's loss (partly fixed) | wrong answer | `lab/sim/test_weaker_statements.py` |
 | [SIX3](SIX3.md) | With IPv6, some faults are paged late or not at all, and some gaps have no notice | late or missed | none yet |
 | [SIZE2](SIZE2.md) | Very short outages were once said to take mainly large packets | wrong answer | none yet |
@@ -103,7 +102,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [TRU18](TRU18.md) | Alertmanager does not always get the present state at once | late or missed | `notify/test_present_state.py` |
 | [TRU19](TRU19.md) | A link's alert can stay held back after its maintenance has ended | late or missed | `notify/test_present_state.py` |
 | [TRU20](TRU20.md) | Outages on the way up are not paged at a ToR that polices IP-in-IP | late or missed | `lab/sim/test_heavy_loss_still_missed.py` |
-| [TRU21](TRU21.md) | After a page for a link or its switch, new loss on the whole switch does not page (partly fixed) | late or missed | `lab/sim/test_on_some_seeds.py` |
+| [TRU21](TRU21.md) | After a page for a link or its switch, new loss on the whole switch does not page (partly fixed) | late or missed | `lab/sim/test_still_wrong.py`, `lab/sim/test_on_some_seeds.py` |
 | [UPG1](UPG1.md) | As an analyzer was stopped, a link's alert paged again for its whole switch | wrong answer | none yet |
 | [VAR1](VAR1.md) | What varying the earlier fixes found (partly fixed) | wrong answer | `lab/sim/test_weaker_statements.py`, `localizer/test_growth.py` |
 | [WIRE2](WIRE2.md) | The death of a switch that is one prober's only way in is not paged (partly fixed) | late or missed | `lab/sim/test_fabric_files.py`, `lab/sim/test_same_packets.py` |
@@ -112,11 +111,101 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [WIRE8](WIRE8.md) | While a racked prober is down, its pod is not watched | late or missed | `lab/sim/test_searched_seeds.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
+| [ADMIT14](ADMIT14.md) | An api node that restarts in an outage stops all probing until the quorum is back | late or missed | `notify/test_after_an_outage.py` |
+| [DECI15](DECI15.md) | A pause on a link between buildings is not named | late or missed | `lab/sim/test_fabrics.py` |
+| [LEDG2](LEDG2.md) | Two clusters that list the same etcd become one ledger (partly fixed) | false statement | `api/test_two_clusters.py` |
+| [LEDG9](LEDG9.md) | A cluster that is restored from another's backup owns that one's archive files (partly fixed) | lost data | `ledger/archive/test_shared_archive.py` |
+| [MANY1](MANY1.md) | Of a thousand switches that fail at once, half are never paged | late or missed | none yet |
+| [PAGE25](PAGE25.md) | A switch that comes back sound while the ledger is away is paged | wrong answer | `repair/gnmi/test_power.py` |
+| [READ1](READ1.md) | Behind tightly policed mirrors, a leaf's loss gives false `last_hop_loss` notices | wrong answer | `lab/sim/test_still_wrong.py` |
+| [READ2](READ2.md) | A nearly dead ToR gives a false `ambiguous_loss` notice at the other ToR of its pod | wrong answer | `lab/sim/test_still_wrong.py` |
+| [SAFE26](SAFE26.md) | A link with no host below it that drops all IPv6 downwards gets no page and no notice | late or missed | `lab/sim/test_fabrics.py` |
+| [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_still_wrong.py`, `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py`, `lab/sim/test_sound_gear.py` |
 
-## Fixed (949)
+## Fixed (1028)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
+| [ADMIT1](ADMIT1.md) | Maintenance that is asked for in an outage erases the alert that was paged | lost data | `notify/test_after_an_outage.py`, `api/test_admission_without_the_ledger.py` |
+| [ADMIT2](ADMIT2.md) | Without a quorum, a link is paged from both ends | wrong answer | `api/test_admission_without_the_ledger.py` |
+| [ADMIT3](ADMIT3.md) | A switch whose maintenance was confirmed just before an outage is paged | wrong answer | `notify/test_after_an_outage.py`, `api/test_admission_without_the_ledger.py` |
+| [ADMIT4](ADMIT4.md) | An api node that lagged pages a link in maintenance | wrong answer | `api/test_admission_without_the_ledger.py` |
+| [ADMIT5](ADMIT5.md) | A refused alert comes back with an api node, and pages a sound switch | wrong answer | `api/test_admission_without_the_ledger.py` |
+| [ADMIT6](ADMIT6.md) | A first api node that lagged blocks a switch's pages for the whole outage | late or missed | `api/test_admission_without_the_ledger.py` |
+| [ADMIT7](ADMIT7.md) | Maintenance that expires in an outage still holds | late or missed | `api/test_admission_without_the_ledger.py` |
+| [ADMIT8](ADMIT8.md) | The timeline lacks an alert of an outage | lost data | `repair/test_clocks.py` |
+| [ADMIT9](ADMIT9.md) | An unread event, an acknowledgement or a relapse pushes an outage's events out of the ledger | lost data | `api/test_admission_without_the_ledger.py`, `repair/test_relapses.py` |
+| [ADMIT10](ADMIT10.md) | A prober that cannot borrow keeps its racks | late or missed | `prober/test_supply.py` |
+| [ADMIT11](ADMIT11.md) | A quorum that comes and goes uses up the probe IDs of a long outage | late or missed | `prober/test_supply.py` |
+| [ADMIT12](ADMIT12.md) | A prober whose disk hangs leaves its racks unwatched, and nobody is paged | late or missed | `prober/test_supply.py`, `status/test_coverage.py` |
+| [ADMIT13](ADMIT13.md) | A short outage gives 177 million undecided outcomes for under 10 million probes | wrong answer | `api/test_standing_in.py`, `prober/test_borrowed_batches.py` |
+| [CON1](CON1.md) | The console did not show unconfirmed alerts | wrong answer | `api/web/test_in_an_outage.py` |
+| [CON2](CON2.md) | In an outage, one open alert page made other screens fail for everyone | late or missed | `api/web/test_in_an_outage.py` |
+| [CON3](CON3.md) | A click could acknowledge an alert that had grown in place, and a link's pass outlasted its ToR | wrong answer | `api/web/test_beside_an_alert.py` |
+| [CON4](CON4.md) | Small false or missing words in the console, and a tokens file in the wrong form | other | `api/web/test_beside_an_alert.py`, `security/test_tokens_file.py` |
+| [DECI1](DECI1.md) | A lossless class crashed every prober of a fabric with no hosts | crash | `prober/test_pauses.py` |
+| [DECI2](DECI2.md) | A low promised loss was alerted late, blinded the localizers, or never resolved | crash | `localizer/test_lower_promise.py`, `base/test_careless_files.py` |
+| [DECI3](DECI3.md) | A storm of pause frames resolved the alert of a fault that went on | wrong answer | `localizer/test_clear_by_class.py` |
+| [DECI4](DECI4.md) | A link between buildings was not tested beside a fault or a limit at one end, and the other end read healthy | wrong answer | `localizer/test_owed_tests.py`, `lab/sim/test_fabrics.py` |
+| [DECI5](DECI5.md) | On dual stack, loud loss of one family's loopbacks was never paged | late or missed | `localizer/test_one_family.py` |
+| [DECI6](DECI6.md) | Under a slower promise, the ends of side links and switches with hosts above the racks were never healthy | too vague | `localizer/test_owed_tests.py` |
+| [DECI7](DECI7.md) | A switch whose hosts above the racks had only one family was never healthy, and blamed them | wrong answer | `localizer/test_owed_tests.py` |
+| [DECI8](DECI8.md) | Top-ups starved the tests that borrow from the follow-up allowance | late or missed | `prober/test_followup.py` |
+| [DECI9](DECI9.md) | A new topology dropped a prober's counts | too vague | `prober/test_counted_rounds.py` |
+| [DECI10](DECI10.md) | Turning IPv6 off paged an acknowledged alert again | wrong answer | `localizer/alerts/test_growth.py` |
+| [DECI11](DECI11.md) | With several fabrics, localizers judged probers by a plan that none of them had | late or missed | `plan/test_domain_plans.py` |
+| [DECI12](DECI12.md) | Alerts stayed open too long while a prober shed | late or missed | `localizer/test_resting_trials.py` |
+| [DECI13](DECI13.md) | Late copies beside a lossy prober paged sound top switches | wrong answer | `localizer/test_other_tops.py` |
+| [DECI14](DECI14.md) | A mirror with no IPv6 rule could read healthy | wrong answer | `localizer/test_one_family_mirror.py` |
+| [LEDG1](LEDG1.md) | After a restore of an etcd of one's own, a lasting fault gets an all-clear and no new alert | false statement | `api/test_caches_after_a_restore.py` |
+| [LEDG3](LEDG3.md) | A topology that is applied during an upgrade is not used, and then blinds the fleet | late or missed | `api/test_mixed_releases.py` |
+| [LEDG4](LEDG4.md) | A change is refused with 428, and is in force | false statement | `ledger/test_own_first_try.py` |
+| [LEDG5](LEDG5.md) | `status` does not name a store whose disk hangs | late or missed | `ledger/store/test_failing_disk.py` |
+| [LEDG6](LEDG6.md) | A request that is far too long gives a traceback, or blames the api nodes | crash | `api/test_long_requests.py` |
+| [LEDG7](LEDG7.md) | After lost writes, an acknowledgement with `seq` alone can take a new alert | false statement | `ledger/test_acknowledging_after_a_loss.py` |
+| [LEDG8](LEDG8.md) | Three slips around an etcd of one's own and an adopted archive | lost data | `ledger/store/test_own_etcd.py`, `ledger/archive/test_shared_archive.py`, `security/test_files.py` |
+| [LEDG10](LEDG10.md) | One flipped bit on one store makes the archiver delete a file, or stop for good | lost data | `ledger/archive/test_damaged_listing.py` |
+| [LEDG11](LEDG11.md) | A node without the ledger takes the fleet back to an old topology, or holds up a new one | false statement | `cluster/test_rollout_without_the_ledger.py` |
+| [LEDG12](LEDG12.md) | Only the api nodes' certificates are watched | late or missed | `security/test_expiry.py` |
+| [LEDG13](LEDG13.md) | After a restore, the loss of the last files from before it is told to nobody | lost data | `ledger/archive/test_archive_loss.py` |
+| [MIL3](MIL3.md) | At a million NICs, a ledger that has become slow can stay so, and hopsight blind | late or missed | `ledger/test_repeats.py` |
+| [PAGE10](PAGE10.md) | A confirmed alert is not paged once the quorum is lost | late or missed | `notify/test_last_known.py` |
+| [PAGE11](PAGE11.md) | An ended alert pages again, "because Alertmanager has restarted" | wrong answer | `notify/test_last_known.py` |
+| [PAGE12](PAGE12.md) | A page that began unconfirmed does not keep its routing labels | wrong answer | `notify/test_last_known.py` |
+| [PAGE13](PAGE13.md) | Without a quorum, gNMI delays every page of a stopped switch and tells nothing | late or missed | `notify/test_last_known.py` |
+| [PAGE14](PAGE14.md) | Through the relay a large post never arrives, and then nothing pages | late or missed | `notify/test_relay.py` |
+| [PAGE15](PAGE15.md) | A label import holds back every page | late or missed | `notify/test_last_known.py` |
+| [PAGE16](PAGE16.md) | A switch that comes back dead is held back for up to 90 s | late or missed | `repair/gnmi/test_power.py` |
+| [PAGE17](PAGE17.md) | A dead switch that is restarted while Alertmanager is down is never paged | late or missed | `repair/gnmi/test_power.py` |
+| [PAGE18](PAGE18.md) | A warning gets an all-clear when the page that follows it is held back | wrong answer | `notify/test_last_known.py` |
+| [PAGE19](PAGE19.md) | A ToR whose uplinks are shut in turn pages | wrong answer | `repair/gnmi/test_power.py` |
+| [PAGE20](PAGE20.md) | A hung ToR pages nobody if the topology names port channels | late or missed | `repair/gnmi/test_power.py` |
+| [PAGE21](PAGE21.md) | A page that is ahead of the ledger gets a false all-clear | wrong answer | `notify/test_last_known.py` |
+| [PAGE22](PAGE22.md) | `HopsightPaused` lapses while the ledger is away | wrong answer | `notify/test_last_known.py` |
+| [PAGE23](PAGE23.md) | One rejection of `ledger.went_back` loses it for good | late or missed | `notify/test_awkward_receivers.py` |
+| [PAGE24](PAGE24.md) | A webhook that hangs is never reported as failing | late or missed | `notify/test_awkward_receivers.py` |
+| [PAGE26](PAGE26.md) | With gNMI straight from the switches, a switch that is off pages if eight others went off just before | wrong answer | `repair/gnmi/test_direct_readings.py` |
+| [PAGE27](PAGE27.md) | `notify.muted_notices` takes any word | other | `repair/test_warnings.py` |
+| [SAFE12](SAFE12.md) | A dead part that no routed probe crosses reads `mitigated`, and `between` is `clear` across it | wrong answer | `repair/test_unknown_parts.py` |
+| [SAFE13](SAFE13.md) | The ports of a server with only IPv6 addresses are not found | wrong answer | `repair/test_unknown_parts.py` |
+| [SAFE14](SAFE14.md) | The past reads `clear` after the links between buildings have changed | wrong answer | `repair/test_unknown_parts.py` |
+| [SAFE15](SAFE15.md) | A link with no host below it that is dead one way makes a drain `safe` | wrong answer | `lab/sim/test_fabrics.py` |
+| [SAFE16](SAFE16.md) | The drain of a switch with no listed host is `safe` | wrong answer | `repair/test_unknown_parts.py` |
+| [SAFE17](SAFE17.md) | No drain is `safe` in a fabric whose core has no host below it | late or missed | `repair/test_unknown_parts.py` |
+| [SAFE18](SAFE18.md) | A drain that takes all of a server's IPv6 is `safe` | wrong answer | `repair/test_unknown_parts.py` |
+| [SAFE19](SAFE19.md) | A drain onto a link where a pause begins is `safe` | wrong answer | `repair/test_unknown_parts.py` |
+| [SAFE20](SAFE20.md) | With gNMI, `verify` passes a bundle between buildings that has a dead member | wrong answer | `repair/gnmi/test_cables.py` |
+| [SAFE21](SAFE21.md) | A member that LACP has left out counts as a path if no LACP state comes, and one that is sent as 1 counts as left out | wrong answer | `repair/gnmi/test_cables.py`, `repair/gnmi/test_state.py` |
+| [SAFE22](SAFE22.md) | An exporter that has lost its switches makes a drain `safe` | wrong answer | `repair/test_members.py` |
+| [SAFE23](SAFE23.md) | No bundle passes `verify` if counters are dated by their last change | late or missed | `repair/gnmi/test_state.py` |
+| [SAFE24](SAFE24.md) | A gNMI feed that brings no port's state looks sound | wrong answer | `repair/gnmi/test_feed.py` |
+| [SAFE25](SAFE25.md) | A hostfile's options and counts are taken for hosts | late or missed | `repair/test_between.py` |
+| [SET1](SET1.md) | `mirror-config` printed a set-up that can restart a SONiC switch | harm to a switch | `cli/test_platforms.py` |
+| [SET2](SET2.md) | On EOS, a family that was taken off the probers stayed mirrored | harm to a switch | `cli/test_platforms.py` |
+| [SET3](SET3.md) | Hosts lost their IPv6 addresses unsaid, and their ToR read healthy | wrong answer | `topology/test_dropped_input.py` |
+| [SET4](SET4.md) | `import-netbox` joined two locations that share a name | wrong answer | `topology/test_dropped_input.py` |
+| [SET5](SET5.md) | Two buildings that a core router joins were refused with a cure that could not work | other | `topology/test_dropped_input.py` |
+| [SET6](SET6.md) | Excluding a rack beside an empty one paged `HopsightBlind` | wrong answer | `localizer/test_empty_racks.py` |
 | [EARLY1](EARLY1.md) | Copies that overtake their round's plan are dropped, and a loss can be put on the wrong link | wrong answer | `analyzer/test_waiting.py` |
 | [NEAR1](NEAR1.md) | Several quiet faults on neighbouring switches may never be paged | late or missed | `lab/sim/test_quiet_loss_still_missed.py` |
 | [SIX2](SIX2.md) | On dual stack, a leaf's loss on the way up paged again though it had not grown | wrong answer | `localizer/test_shown_details.py` |
@@ -1008,7 +1097,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [UI13](UI13.md) | The pod and delay pages go blank when the stores stop | wrong answer | `api/web/test_out_of_sight.py` |
 | [UI14](UI14.md) | The lab begins a fault on a link that no packet can meet | wrong answer | `lab/network/test_processes.py` |
 | [W1](W1.md) | A congested ToR dies, and nobody is paged | wrong answer | `lab/sim/test_alert_life.py` |
-| [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it | wrong answer | `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py`, `lab/sim/test_sound_gear.py` |
 | [W3](W3.md) | Congestion at a ToR hides a fault on its uplinks | late or missed | `localizer/test_loud_faults.py` |
 | [W4](W4.md) | An all-clear is given for a faulty switch that is off, or a bad link that is shut | wrong answer | `lab/sim/test_alert_life.py` |
 | [W5](W5.md) | Maintenance does not hold back every page | other | `lab/sim/test_alert_life.py` |
