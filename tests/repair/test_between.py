@@ -19,13 +19,13 @@ ZERO = 1_800_000_000.0
 ONE_RACK, ONE_POD, TWO_PODS = "host-0-0-[0-1]", "host-0-[0-1]-0", "host-[0-1]-0-0"
 
 
-def now(scene, hosts: str) -> BetweenReport:
+def now(scene, hosts: str, has_lossless: bool = False) -> BetweenReport:
     picture, chosen = scene.picture, scene.labels.select([hosts])
     paths = Paths(scene.wiring, chosen.hosts, chosen.uppers, chosen.unprobed)
     seen = Seen.at_present(
         picture, scene.wiring, scene.alerts, happenings.of_picture(picture, [], 0, 0), paths.meets, 0
     )
-    return between.answer(scene.labels, chosen, paths, seen, None, picture.blind)
+    return between.answer(scene.labels, chosen, paths, seen, None, picture.blind, has_lossless)
 
 
 class Store:

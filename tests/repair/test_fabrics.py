@@ -118,3 +118,16 @@ def test_the_loss_that_a_verification_gives_for_a_link_between_buildings_is_of_t
     doubts = doubts_about(asked, scene.wiring, seen, scene.picture, scene.alerts, 14)
     counts = np.array([[[8000, 160 * bool(leg.name), 160 * bool(leg.name)]] for leg in asked.legs])
     assert "there and back twice" in judge(asked, [counts], ["default"], doubts).answer
+
+
+def test_between_is_not_clear_across_a_link_on_which_a_pause_would_not_be_seen(scene_of):
+    scene, hosts = scene_of(BUILDINGS), scene_of(BUILDINGS).wiring.hosts
+    across, within = f"{hosts[0]} {hosts[-1]}", f"{hosts[0]} {hosts[1]}"
+    assert now(scene, across).verdict == now(scene, within, has_lossless=True).verdict == "clear"
+    found = now(scene, across, has_lossless=True)
+    assert found.verdict == "unknown" and "A pause of a lossless class would not be seen on a-spine" in found.answer
+
+
+def test_between_is_not_clear_of_pauses_for_a_host_above_the_racks(scene_of):
+    scene = scene_of("prober-under-leaf.yaml")
+    assert "would not be seen on leaf1:srv1-1." in now(scene, "srv1-1 srv2-1", has_lossless=True).answer

@@ -51,18 +51,30 @@ _WHY[int(REWIRED)] = "rewired", "the topology then lacked it, or gave it other l
 
 
 def at_present(
-    labels: Labels, chosen: Selection, picture: Picture, alerts: AlertState, others: Iterable[Happening], now: float
+    labels: Labels,
+    chosen: Selection,
+    picture: Picture,
+    alerts: AlertState,
+    others: Iterable[Happening],
+    now: float,
+    has_lossless: bool = False,
 ) -> BetweenReport:
     """The answer of `between` for now. `others` is all that now holds besides the alerts."""
     paths = Paths(labels.wiring, chosen.hosts, chosen.uppers, chosen.unprobed)
     seen = Seen.at_present(picture, labels.wiring, alerts, others, paths.meets, now)
-    return answer(labels, chosen, paths, seen, None, picture.blind)
+    return answer(labels, chosen, paths, seen, None, picture.blind, has_lossless)
 
 
 def answer(
-    labels: Labels, chosen: Selection, paths: Paths, seen: Seen, span: tuple[float, float] | None, is_stale: bool
+    labels: Labels,
+    chosen: Selection,
+    paths: Paths,
+    seen: Seen,
+    span: tuple[float, float] | None,
+    is_stale: bool,
+    has_lossless: bool = False,
 ) -> BetweenReport:
-    """The report for those hosts. Without a `span`, `seen` is of the present."""
+    """The report for those hosts. Without a `span`, `seen` is of the present. `has_lossless` is as in `Probing`."""
     fabric, found = paths.wiring.fabric, sorted(seen.happenings.values(), key=_urgency)
     found = [*filter(paths.meets, (within(each, *span) for each in found))] if span else found
     is_crossed = paths.is_crossed | (paths.is_beside & (seen.switches["reasons"] & REWIRED != 0))
@@ -95,6 +107,7 @@ def answer(
     doubts = [*unprobed, *(_doubts_about_links(paths, seen, found) if is_whole else ())]
     doubts += [happening.text for happening in found if happening.kind == CLOCKS_DIFFER][:1]
     doubts += [f"IPv{it} is not probed, since the probers have no such address." for it in chosen.unprobed_families]
+    doubts += _doubts_about_pauses(paths) if has_lossless else []
     report.doubts = doubts
     is_clear = report.floor < 1 and report.port_floor < 1 and not (chosen.unknown or doubts)
     if not is_stale:
@@ -118,6 +131,12 @@ def _doubts_about_ways(paths: Paths) -> list[str]:
     elif paths.wiring.unprobed.are_ports_lost:
         doubts.append(f"Their ports are not all known: {PORTS_LOST}.")
     return doubts
+
+
+def _doubts_about_pauses(paths: Paths) -> list[str]:
+    """Only the baseline's probes are timed. They cross no link within one level, and reach no host above the racks."""
+    untimed = [*(str(paths.wiring.side_places[at]) for at in paths.side_links), *paths.upper_ports]
+    return [f"A pause of a lossless class would not be seen on {listed(untimed)}."] if untimed else []
 
 
 def _doubts_about_links(paths: Paths, seen: Seen, found: list[Happening]) -> list[str]:

@@ -30,6 +30,7 @@ class Paths:
         self.is_crossed[fabric.nic_switch[self.nics]] = True
         unprobed = wiring.unprobed
         self._further = [(fabric.upper_hosts[nic], fabric.number[fabric.upper_switches[nic]]) for nic in uppers]
+        self.upper_ports = [str(Place(fabric.names[switch], host)) for host, switch in self._further]
         self._further += [(host, switch) for host in others for switch in unprobed.switches_of[host]]
         self.is_crossed[[switch for _, switch in self._further if switch < len(fabric)]] = True
         self.tors = np.flatnonzero(self.is_crossed)

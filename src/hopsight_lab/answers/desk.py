@@ -71,7 +71,9 @@ class Desk(Simulation):
         if not len((chosen := self._labels.select(terms)).hosts):
             raise NotFound(terms)
         others = self._besides_alerts(self._now)
-        return between.at_present(self._labels, chosen, self._picture, self._alerts, others, self._now)
+        return between.at_present(
+            self._labels, chosen, self._picture, self._alerts, others, self._now, self.site.probing.has_lossless
+        )
 
     def mitigated(self) -> dict[str, str | None]:
         """Why each open alert is mitigated, or None."""

@@ -168,12 +168,15 @@ def is_it_the_network(
         known = past_labels.as_during(known, histories, span)
     if not len((chosen := known.select(hosts)).hosts):
         raise NotFound(_none_of(chosen.unknown))
+    has_lossless = node.config.probing.has_lossless
     if not span:
         now = time.time()
-        return between.at_present(known, chosen, picture, alerts, node.repairs.at_present(picture, now), now)
+        return between.at_present(
+            known, chosen, picture, alerts, node.repairs.at_present(picture, now), now, has_lossless
+        )
     paths = Paths(known.wiring, chosen.hosts, chosen.uppers, chosen.unprobed)
     seen = node.repairs.seen_in(known.wiring, paths.switches | paths.hosts, span, paths.meets)
-    report = between.answer(known, chosen, paths, seen, span, is_stale=False)
+    report = between.answer(known, chosen, paths, seen, span, is_stale=False, has_lossless=has_lossless)
     if during and past_labels.was_set_before(node.repairs.label_store.histories([during])[during], span[0]):
         report.answer += f" {during} was also set and removed before this span: ask about that time with `since`."
     return report

@@ -162,7 +162,7 @@ def _links(node: Node) -> tuple[Wiring, dict[Place, str]]:
 def host_view(node: Node, views: Moment, name: str) -> HostView:
     """Is it the network? The verdict is that of `/between` for this host."""
     others = node.repairs.besides_alerts(views.picture, views.now, views.now)
-    if view := views.host(name, node.repairs.labels(views.picture.fabric), others):
+    if view := views.host(name, node.repairs.labels(views.picture.fabric), others, node.config.probing.has_lossless):
         return view
     raise HTTPException(404, f"the topology has no host {name}")
 

@@ -137,12 +137,14 @@ class Views:
         found = [*self.alerts.alerts_of(name), *(alert for alert in others if name in _ends(alert.claim))]
         return sorted(found, key=lambda alert: alert.state == "resolved")
 
-    def host(self, host: str, labels: Labels, others: Iterable[happening.Happening]) -> HostView | None:
+    def host(
+        self, host: str, labels: Labels, others: Iterable[happening.Happening], has_lossless: bool = False
+    ) -> HostView | None:
         """A host's page, whose verdict is that of `between`. `others` is all that now holds besides the alerts."""
         if not (nics := self.topology_index.nics_of(host)):
             return None
         picture, numbers, tors = self.picture, self.topology_index.fabric.number, {nic.switch for nic in nics}
-        report = between.at_present(labels, labels.select([host]), picture, self.alerts, others, self.now)
+        report = between.at_present(labels, labels.select([host]), picture, self.alerts, others, self.now, has_lossless)
         alerted = dict.fromkeys(event.switch for event in report.events if event.source == "alert")
         notices = host_page.notices_about(picture, host, nics)
         nics = [host_page.measured(picture, numbers[n.switch], n, notices, n.switch in alerted) for n in nics]
