@@ -73,6 +73,6 @@ In the simulator, with a host changed every 2 s and a switch every 30 s, one see
 ## What went wrong on the way
 
 - A cell is named after its first switch, and nodes compared those names. So removing the first leaf of a cell restarted the fleet. They now compare the number of cells and `cell_size`.
-- Cells are filled with whole pods in order, so one new switch can push a pod into the next cell. That was first left to restart. It is now a removal in one cell and an addition in the other.
+- Cells are filled with whole pods in order, so one new switch can push a pod into the next cell. That was first left to restart. It is now a removal in one cell and an addition in the other, whose successor is hurried: [MOVE1](bugs/MOVE1.md).
 - The first cell resolves the alerts of switches that the topology lacks. Its decider may be minutes old, and would have resolved those of new switches. The shell now answers for it.
 - A simulated test that an old decider gives no false all-clear passed with the guard taken out, since the successor came first. The guard is tested by itself instead.

@@ -177,6 +177,9 @@ class LocalizerNode:
                 successor.inherit(forerunner, self._versions.between(last_seat.version, seat.version, cell.number))
                 cell.seated, seat.is_learning, successor.may_lead = cell.seated[1:], False, True
                 self.counters["deciders_replaced"] += 1
+            case [_, (seat, _)] if seat.drift.arrived and not seat.is_hurried:  # it could not page them either
+                cell.seated = cell.seated[:1]
+                self._start(cell, now)
 
     def _lifespan(self, cell: HeldCell) -> float:
         """A cell's lifespan as a share of the usual, spread so that deciders do not all get successors at once."""
@@ -200,6 +203,7 @@ class LocalizerNode:
         own = site_of(site, cell.number, seat.version.folding)
         decider: Localizer = self._new_decider(own, peers, *ledger_clients, self.counters, seat.owns, cell.tenure.renew)
         seat.is_learning, decider.may_lead = bool(cell.seated), not cell.seated
+        seat.is_hurried = any(last_seat.drift.held for last_seat, _ in cell.seated)
         cell.seated.append((seat, decider))
 
     def _guarded(self, cell: HeldCell, work: Callable[[], None]) -> None:

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 
-from hopsight.base.controls import Change, Controls
+from hopsight.base.controls import Applied, Change, Controls
 from hopsight.base.records import (
     AlertEvent,
     Coverage,
@@ -29,6 +29,7 @@ class MemoryLedger:
     def __init__(self, agenda: Agenda, sealed: Callable[[float, Seal], None]) -> None:
         self._agenda, self._sealed = agenda, sealed
         self.works: list[Maintenance] = []  # under way
+        self.read_applied: Callable[[], Applied | None] = lambda: None
         self.last_epoch, self._controls = 0, Controls()
         self._epochs: dict[str, tuple[int, int]] = {}  # each prober's, and the one that it used up
         self._fences: dict[int, int] = {}  # for each epoch that stands, its last batch

@@ -63,6 +63,7 @@ class Simulation:
         self._network, self._wired = Network(scenario, fabric, origin=BOOT), fabric.names
         self.seals: list[tuple[float, Seal]] = []  # each with its time from second 0
         self.ledger = MemoryLedger(self._agenda, lambda at, seal: self.seals.append((at - ZERO, seal)))
+        self.ledger.read_applied = self._topologies.applied
         self.noticed: set[tuple[str, str]] = set()  # the kind and switch of each notice so far
         self._delay_reader = DelayReader(self.site, self.ledger) if scenario.lossless else None
         self.delays: list[Happening] = []  # with a lossless class: the pauses, and all else that is slow, just now

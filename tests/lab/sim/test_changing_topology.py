@@ -213,8 +213,9 @@ def test_a_pod_that_a_new_switch_pushes_into_another_cell_keeps_its_alert_and_is
     run.change_topology(3, Edit(gone="tor-0-2"))
     record = run.run()
     assert [alert.state for alert in record.alerts if alert.state != "updated" and alert.seen_at < 26] == ["firing"]
-    last = next(reading for reading in record.coverage if reading.seen_at == 25)
-    assert (last.faulty, last.partial, last.unobserved) == ({"tor-2-1"}, {"leaf-2-0", "leaf-2-1"}, set())  # masked
+    last = [reading for reading in record.coverage if 20 <= reading.seen_at <= 25]
+    assert [(it.faulty, it.unobserved) for it in last] == 6 * [({"tor-2-1"}, set())]
+    assert {name for it in last for name in it.partial} == {"leaf-2-0", "leaf-2-1"}  # masked now and then
 
 
 @pytest.mark.usefixtures("no_tail")

@@ -6,8 +6,11 @@ import numpy as np
 import pytest
 
 from hopsight.base.config import Probing, Promise
+from hopsight.base.controls import Applied
 from hopsight.base.records import AlertEvent, Coverage, Reason
 from hopsight.cluster.versions import Versions
+from hopsight.ledger.client import LedgerUnavailable
+from hopsight.localizer.alerts.removals import Removals
 from hopsight.localizer.cells.holds import Holds
 from hopsight.localizer.cells.seat import HOSTS_CHANGED_S, OTHERS_CHANGED_S, Seat, SeatLedgerClient
 from hopsight.plan.site import Site
@@ -60,3 +63,12 @@ def test_the_first_cell_takes_no_switch_for_removed_that_is_only_newer_than_it_k
     assert not seat.owns("tor-1-1") and seat.owns("tor-2-2")
     versions.is_settled = False
     assert not seat.owns("tor-2-2")
+
+
+def test_while_a_prober_is_missing_a_switch_is_removed_only_if_the_ledger_names_the_topology_in_use():
+    seat, versions = seated(0, [], ["tor-2-2"])
+    answers = [LedgerUnavailable("away"), None, Applied(by="ann", at=0, number=2, fingerprint=1)]
+    answers += [Applied(by="ann", at=0, number=1, fingerprint=versions.current.fingerprint), None, None]
+    client = SeatLedgerClient(seat, SimpleNamespace(ask=lambda _, then, by: then(answers.pop(0))), Holds())
+    removals = Removals(versions.current.site.fabric, SimpleNamespace(live=lambda _: ["prober-0"]), client)
+    assert [removals.sure_of(["tor-2-1", "tor-2-2"]) for _ in range(6)] == [[], [], [], [], ["tor-2-2"], []]

@@ -8,10 +8,12 @@ and takes the cell once it has a full window. journal/live-topology.md has the r
 import math
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from hopsight.base.controls import Applied
 from hopsight.base.records import Coverage, Notice, Reason
 from hopsight.cluster.messages import LedgerClient
 from hopsight.cluster.translation import view_in
@@ -37,16 +39,18 @@ class Drift(NamedTuple):
     names: list[str]  # of the cell's switches now
     with_new_hosts: set[str]
     unjudged: set[str]  # switches too many of whose probes go where the decider cannot follow
-    held: frozenset[str] = frozenset()  # it may write no alert for these: see `_beside_many_new`
+    held: frozenset[str] = frozenset()  # it may write no alert for these: see `_beside_many_new` and `arrived`
     has_new_links: bool = False  # losses beside those are not heard of, though their probes count at the other ports
+    arrived: frozenset[str] = frozenset()  # from another cell, whose decider no longer hears of them
 
 
 class Seat:
     def __init__(self, versions: Versions, cell: int, now: float) -> None:
         self._versions, self.version, self._cell, self.began_at = versions, versions.current, cell, now
-        self.is_learning = False
+        self.is_learning = self.is_hurried = False  # hurried: it began while its forerunner held pages
         self._names = _names_in(self.version, cell)
         self._drift = self.version.fingerprint, Drift(math.inf, self._names, set(), set())
+        self._fleet = self.version.site.fabric.number  # the switches of the version that `_drift` is for
 
     def prepare(self, version: Version) -> None:
         """Works out the tables for a version that is to come."""
@@ -66,6 +70,7 @@ class Seat:
     def drift(self) -> Drift:
         if (current := self._versions.current).fingerprint != self._drift[0]:
             self._drift = current.fingerprint, self._drift_to(current)
+            self._fleet = current.site.fabric.number
         return self._drift[1]
 
     def _drift_to(self, current: Version) -> Drift:
@@ -92,9 +97,21 @@ class Seat:
         same_mirrors = np.array_equal(old.erspan, new.erspan) and np.array_equal(old.egress, new.egress)
         unjudged |= held | rehosted
         only_hosts = back.keeps_links and same_mirrors and not unjudged
-        return Drift(
-            HOSTS_CHANGED_S * only_hosts, _names_in(current, cell), with_new_hosts, unjudged, held, not back.keeps_links
-        )
+        arrived = self._arrived(names := _names_in(current, cell))
+        age_s = HOSTS_CHANGED_S * only_hosts
+        return Drift(age_s, names, with_new_hosts, unjudged, held | arrived, not back.keeps_links, arrived)
+
+    def _arrived(self, names: list[str]) -> frozenset[str]:
+        """Which of the cell's switches have come from another cell since this decider began. Cells are filled in order,
+        so a change in one pod can move others."""
+        last = self._drift[1]
+        newly = self._fleet.keys() & set(names).difference(last.names)
+        return last.arrived.union(newly).intersection(names).difference(self._names)
+
+    @property
+    def in_use(self) -> int:
+        """The fingerprint of the version that the fleet runs."""
+        return self._versions.current.fingerprint
 
     @property
     def stays_s(self) -> float:
@@ -166,4 +183,9 @@ class SeatLedgerClient:
             (event, _, is_rise), drift = args, self._seat.drift
             if event.switch in (drift.held if event.state == "firing" or is_rise else drift.unjudged):
                 return then(False)
+        elif method == "read_applied":
+            then = partial(self._if_in_use, then)
         self._ledger_client.ask(method, *args, then=then, by=by)
+
+    def _if_in_use(self, then: Callable[[Any], None], applied: object) -> None:
+        then(applied if isinstance(applied, Applied) and applied.fingerprint == self._seat.in_use else None)
