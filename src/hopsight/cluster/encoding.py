@@ -6,13 +6,13 @@ from typing import Any, NoReturn
 import msgpack
 import numpy as np
 
-from hopsight.cluster import holders, messages, shadows, shared, standing_down
+from hopsight.cluster import detours, holders, messages, shadows, shared, standing_down
 from hopsight.cluster.dialect import Dialect, Readers
 
 MALFORMED = (ValueError, TypeError, LookupError)  # what `decode` raises
 
 # Any NamedTuple or dtype in these modules can travel. Give a new field a default, so that an older node is understood.
-DIALECT = Dialect([messages, holders, shared, standing_down, shadows])
+DIALECT = Dialect([messages, holders, shared, standing_down, shadows, detours])
 _TUPLE, _ARRAY = "(", "["  # no counter has such a name
 LENT_BYTES = 8192  # chosen: a shorter array is copied in less time than it takes to lend it
 

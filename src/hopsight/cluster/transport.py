@@ -14,6 +14,7 @@ import zmq
 
 from hopsight.base.config import Config, Service
 from hopsight.base.inputs import BadInput
+from hopsight.cluster.detours import Detoured, Detours
 from hopsight.cluster.dialect import Interpreter, Unknown
 from hopsight.cluster.encoding import DIALECT, MALFORMED, decode, encode
 from hopsight.cluster.liveness import LIVE_S, Header, Liveness
@@ -97,7 +98,7 @@ class Transport:
         self.is_silent = False  # it sends nothing, so that the others take it for dead even while none has the ledger
         self.counters: Counter[str] = Counter()
         self._liveness, self._interpreter = Liveness(self.label), Interpreter(DIALECT)
-        self.ledger = self._liveness.ledger
+        self.ledger, self._detours = self._liveness.ledger, Detours()
         self._context = zmq.Context()
         self._context.setsockopt(zmq.LINGER, 0)
         self._peers: dict[str, Peer] = {}
@@ -187,12 +188,21 @@ class Transport:
         fields = self._liveness.header_for(label, time.monotonic())
         dialects, description = self._interpreter.about(label)
         header = msgpack.packb([WIRE_VERSION, *dialects, self._topology, self._dated, self.filed, fields, self.fabric])
+        head, now = bytes([len(header)]) + header + description, fields.stamp
         try:
-            _send_in_parts(self._peers[label].socket, bytes([len(header)]) + header + description, body)
-            self._liveness.note_sent(label, accepted=True)
+            _send_in_parts(self._peers[label].socket, head, body)
+            is_accepted = True
         except zmq.Again:
             self.counters["letters_dropped"] += bool(body)
-            self._liveness.note_sent(label, accepted=False)
+            is_accepted = False
+        self._liveness.note_sent(label, is_accepted or self._detours.is_open(label, now))
+        if self._is_fellow_prober(label) and (self._detours.is_needed(label, now) or not is_accepted):
+            detoured = Detoured(label.partition("/")[2], head + body, self._detours.is_deaf_to(label, now))
+            for name in self.live(ANALYZER):
+                self.send(ANALYZER, name, detoured)
+
+    def _is_fellow_prober(self, label: str) -> bool:
+        return label in self._peers and label.partition("/")[0] == self.label.partition("/")[0] == PROBER
 
     def collect(self) -> list[tuple[str, tuple]]:
         """The messages waiting, each with its sender's name. Also keeps the heartbeats going."""
@@ -205,10 +215,12 @@ class Transport:
                 self.counters["letters_malformed"] += 1
         if self._liveness.beat(time.monotonic(), self._write):
             self.counters["callers_refused"] += self._curve.answer_door()
+            for label in self._detours.just_missed(time.monotonic()):
+                self._write(label)
         self._collected_at = time.monotonic()
         return received
 
-    def _open(self, letter: bytes) -> tuple[str, tuple] | None:
+    def _open(self, letter: bytes, detoured: Detoured | None = None) -> tuple[str, tuple] | None:
         end = 1 + int.from_bytes(letter[:1])
         version, *listed = msgpack.unpackb(letter[1:end])
         if version != WIRE_VERSION:
@@ -221,6 +233,8 @@ class Transport:
             self._strangers, self.stranger_at = self._strangers | {header.label}, now
         if header.label in self._peers and not header.stranded:
             self._heard[header.label] = Heard(int(topology), float(dated), now, int(filed))
+        if self._is_fellow_prober(header.label):
+            self._detours.note_heard(header.label, detoured, now)
         if topology != self._topology:
             self.counters["letters_from_another_topology"] += 1
             self._foreign_at = now
@@ -228,9 +242,18 @@ class Transport:
         elif not (readers and self._liveness.believes(header, now)):
             self.counters["letters_stale"] += bool(body)
         elif body:
-            if not isinstance(message := decode(body, readers), Unknown):
+            if isinstance(message := decode(body, readers), Detoured):
+                return None if detoured else self._pass_on(message)
+            if not isinstance(message, Unknown):
                 return header.label.partition("/")[2], aged(message, self._liveness.delay_s(header, now))
             self.counters["letters_of_unknown_kind"] += 1
+        return None
+
+    def _pass_on(self, detoured: Detoured) -> tuple[str, tuple] | None:
+        if self.label == f"{PROBER}/{detoured.to}":
+            return self._open(detoured.letter, detoured)
+        if detoured.to in self.live(PROBER):
+            self.send(PROBER, detoured.to, detoured)
         return None
 
     def close(self) -> None:

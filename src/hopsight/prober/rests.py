@@ -2,15 +2,18 @@
 
 Otherwise its racks would get few probes, or would change hands at each pause; and a rack that has just changed hands
 gets little follow-up. One that no reply reaches stands down too, as when its links to the fabric are cut, and so
-does one that reaches no analyzer, or that a localizer has shown to lose probes.
+does one that reaches no analyzer, or neither holder of some cell, or that a localizer has shown to lose probes.
 """
 
 import math
 
-from hopsight.cluster.messages import PROBER, Peers, Resting
+from hopsight.cluster.holders import Holders
+from hopsight.cluster.messages import LOCALIZER, PROBER, Peers, Resting
 from hopsight.prober.tuning import DEAF_REST_S, DEAF_ROUNDS, LOSSY_REST_S, MOST_PAUSED_S, REST_S
 
 TELL_S = 0.05  # well within a heartbeat, so that the others do not hear that it is back before they hear this
+UNHELD_S = 3.0  # derived: a cell whose holders have both failed has new ones sooner
+FIRST_HELD_S = 10.0  # chosen: ample time for localizers that have just started to take on their cells
 
 
 class Rests:
@@ -19,7 +22,17 @@ class Rests:
         self._until: dict[str, float] = {}  # for each prober, by this one's clock
         self._paused_s, self._woke_at, self._told_at = 0.0, -math.inf, -math.inf
         self._deaf_rounds, self._heard_at = 0, -math.inf
-        self.lossy_until = -math.inf
+        self.lossy_until, self._holders_due_s = -math.inf, FIRST_HELD_S
+
+    def note_holders(self, holders: Holders, running_s: float, now: float) -> None:
+        """Rests while some cell gets none of this prober's reports. `running_s` is by a clock that leaves out its
+        pauses. While it reaches no localizer at all, they may all be starting."""
+        if not self._peers.live(LOCALIZER):
+            self._holders_due_s = running_s + FIRST_HELD_S
+        elif all(map(holders.of, range(holders.cells))):
+            self._holders_due_s = running_s + UNHELD_S
+        elif running_s > self._holders_due_s:
+            self._until[self._peers.name] = max(self._until.get(self._peers.name, now), now + DEAF_REST_S)
 
     def note_lossy(self, told_at: float) -> None:
         self.lossy_until = told_at + LOSSY_REST_S

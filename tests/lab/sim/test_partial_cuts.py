@@ -34,3 +34,10 @@ def test_a_prober_whose_racks_are_off_is_not_taken_for_cut_off_where_no_loopback
     fields = {"seed": 1, "duration": 13, "fabric": FABRIC, "cluster": {"analyzers": 1}, "noise": NOISE}
     record = Simulation(Scenario.model_validate(fields | {"events": events})).run()
     assert not [notice for reading in record.coverage for notice in reading.notices if "prober_loss" in notice]
+
+
+def test_a_prober_that_reaches_neither_holder_of_a_cell_leaves_its_racks_to_the_other() -> None:
+    cut = {"at": 3, "kind": "cut", "process": "prober-1", "peers": "analyzer-[12]"}
+    fields = {"seed": 1, "duration": 20, "fabric": FABRIC, "probing": {"headroom": 1, "cell_size": 8}}
+    record = Simulation(Scenario.model_validate(fields | {"events": [cut]})).run(until=20)
+    assert [reading.unobserved for reading in record.coverage if reading.seen_at >= 15] == 6 * [set()]
