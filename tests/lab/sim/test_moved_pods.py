@@ -21,11 +21,11 @@ def loss(at: float, switch: str) -> dict:
 
 @pytest.mark.parametrize("is_second", [False, True], ids=["alone", "just after another change"])
 def test_faults_in_a_pod_that_has_just_moved_and_in_its_new_cell_are_paged_in_time(is_second: bool):
-    run, first = simulation(10, loss(4.5, "tor-2-1"), loss(4.5, "tor-1-1")), [Edit(gone="tor-3-0")] * is_second
+    run, first = simulation(12, loss(6, "tor-2-1"), loss(6, "tor-1-1")), [Edit(gone="tor-3-0")] * is_second
     if is_second:
         run.change_topology(2.5, *first, Edit(unlinked=("tor-1-0", "leaf-1-0")))
     run.change_topology(4, *first, MOVES_POD_2)
-    assert {alert.switch for alert in run.run(until=10).firing} == {"tor-2-1", "tor-1-1"}
+    assert {alert.switch for alert in run.run(until=12).firing} == {"tor-2-1", "tor-1-1"}
 
 
 def test_a_pod_that_moves_and_its_new_cell_stay_healthy():

@@ -37,7 +37,7 @@ def test_a_prober_whose_racks_are_off_is_not_taken_for_cut_off_where_no_loopback
 
 
 def test_a_prober_that_reaches_neither_holder_of_a_cell_leaves_its_racks_to_the_other() -> None:
-    cut = {"at": 3, "kind": "cut", "process": "prober-1", "peers": "analyzer-[12]"}
+    cut = {"at": 3, "kind": "cut", "process": "prober-1", "peers": "analyzer-[02]"}
     fields = {"seed": 1, "duration": 20, "fabric": FABRIC, "probing": {"headroom": 1, "cell_size": 8}}
     record = Simulation(Scenario.model_validate(fields | {"events": [cut]})).run(until=20)
     assert [reading.unobserved for reading in record.coverage if reading.seen_at >= 15] == 6 * [set()]
