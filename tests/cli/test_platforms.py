@@ -60,6 +60,7 @@ def test_a_jericho_chip_gets_no_policer(site: Site) -> None:
 
 def test_a_make_that_is_only_assumed_is_said_to_be(site: Site) -> None:
     assert "can restart another make" in site.run("spine").stderr
+    assert "can restart another make" in site.run("spine", *site.running(CONFIG_DB)).stderr
     assert "another make" not in site.run("spine", os="sonic").stderr
 
 

@@ -74,8 +74,8 @@ class _Printer:
                 f"switches.{switch.name}.mirror.limit: its platform is {platform}, whose Jericho chip takes no policer"
                 " on a mirror, and SONiC restarts if it is given one. Take the limit out"
             )
-        if not (database or given or self.only_undo):
-            warnings.append("Without `os` or --running the set-up is for Broadcom, and can restart another make.")
+        if not (platform or given or self.only_undo):
+            warnings.append("With no `os` or platform the set-up is for Broadcom, and can restart another make.")
         chips = {"sonic-spectrum": sonic.SPECTRUM_CHIP, "sonic-tofino": sonic.TOFINO_CHIP}
         return sonic.Sonic(setup, chips.get(system, sonic.ANY_CHIP), self.qos_map, database).printout()
 
