@@ -12,3 +12,5 @@
 **Fix.** The window is the promised time, up to a minute, less 2.5 s for a count and a view to arrive. The rate is whatever fills that window as well as at the default.
 
 **Cost.** At 4 s these tests send a fifth more than before. Over a minute they no longer get any cheaper.
+
+At 4 or 5 s, a spine with only two hosts of its own is never `healthy`, though at 5 s it was before. With eight hosts it is. An independent test of the answers found this. The likely cause is that `nic_cap` lets two NICs fill no window this short; that was not traced.
