@@ -10,4 +10,6 @@
 
 **Fix.** A switch's identity also covers its links that are not probed, the ways between buildings, and which of its hosts are probed in both families. A rewired switch beside today's paths counts too.
 
-**Cost.** Such a span is `unknown`, and does not list the alerts of a link that is gone; `hopsight timeline` has those. Identities that earlier releases stored lack the new parts. So for such switches, spans from before the upgrade read `unknown` once the topology has changed in any way.
+**Cost.** Such a span is `unknown`, and does not list the alerts of a link that is gone; `hopsight timeline` has those.
+
+**A regression, mended.** Identities that earlier releases stored lack the new parts, so after the upgrade any change of topology made the whole past of a dual-stack ToR read `unknown`. An independent test of the upgrade found it. Stored identities now name their formula, and those of an earlier one are worked out anew from the stored topology (`tests/repair/test_timeline_store.py`). If that topology is no longer stored, the span reads `unknown`.

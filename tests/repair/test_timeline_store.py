@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from hopsight.ledger import codec, keys
+from hopsight.ledger.etcd.calls import put
 from hopsight.ledger.repairs.stretch import REWIRED, SWITCH, Stretch
 from hopsight.ledger.repairs.timeline import TimelineStore
 
@@ -40,3 +42,18 @@ def test_a_second_question_decodes_only_the_stretch_that_has_changed(desk, monke
     first, second = store.stretches(start, start + 120, start + 120)
     assert (len(first.switches), second.seen) == (1, [[start + 60, start + 62]])
     assert [stretch.start for stretch in decoded] == [start + 60]
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize(("anew", "reasons"), [([7, 8], [0, 0]), ([7, 9], [0, REWIRED]), (None, [0, REWIRED])])
+def test_identities_that_an_earlier_release_stored_are_worked_out_anew(desk, anew, reasons):
+    old = 1000 + sum(anew or ())
+    start, etcd = START + 3600 * old, desk.ledger.etcd
+    store = TimelineStore(etcd, {old: anew and np.array(anew, "<u8")}.get)
+    as_stored = codec.pack(identities=np.array([7, 1234], "<u8").tobytes())
+    etcd.txn((), [put(keys.numbered(keys.TIMELINE_SWITCHES, old), as_stored)])
+    for second, topology in enumerate((old, old + 100)):
+        seen = [[start + second, start + second + 1]]
+        store.add(Stretch(start, 60, topology, np.zeros(2, SWITCH), seen), np.array([7, 8], "<u8"))
+    (kept,) = store.stretches(start, start + 60, start + 60)
+    assert kept.switches["reasons"].tolist() == reasons

@@ -70,7 +70,7 @@ class RepairKeeper:
         self._countdown = Countdown(ledger.etcd, node)
         self._etcd, self._tracker, self._node = ledger.etcd, tracker, node
         self.relapses, self._probing = Relapses(ledger, tracker), config.probing
-        self._timeline, self.label_store = TimelineStore(ledger.etcd), LabelStore(ledger.etcd)
+        self._timeline, self.label_store = TimelineStore(ledger.etcd, self._identities), LabelStore(ledger.etcd)
         self.recorder, self.delays = Recorder(self._timeline), Delays.of(config.probing, tracker.fabric)
         self.slow_racks = SlowRacks(self.delays.classes)
         self.first_labels, self.forget_labels = partial(first_labels, ledger.etcd), partial(forget_labels, ledger.etcd)
@@ -121,6 +121,10 @@ class RepairKeeper:
             if self._wiring.fabric is not fabric:
                 self._wiring = Wiring(fabric)
             return self._wiring
+
+    def _identities(self, topology: int) -> np.ndarray | None:
+        fabric = self._tracker.fabric_of(topology)
+        return None if fabric is None else Wiring(fabric).identities
 
     def labels(self, fabric: Fabric) -> Labels:
         """The labels as last read from the ledger."""

@@ -3,8 +3,9 @@
 A day is read as whole hours and the shorter stretches at its ends, so it takes some fifty records at any size.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
+from functools import cache
 from itertools import chain
 
 import numpy as np
@@ -20,19 +21,22 @@ EXPIRY_SLACK_S = 600  # chosen: what a reader counts on must not expire by anoth
 LONGEST_OVERSTAY_S = 2 * WIDTHS[0] + EXPIRY_SLACK_S  # derived: of an hour's start, past the retention
 READ_AT_ONCE = 12
 KEPT_DECODED = 64  # derived: a day's stretches, which take about 1 MB each at 12,000 switches
+IDENTITY_FORM = 2  # stored with a topology's identities. Those of two formulas cannot be compared
 
 
 class TimelineStore:
     """Reads and writes the timeline. Thread-safe. Any method may raise LedgerUnavailable."""
 
-    def __init__(self, etcd: Etcd) -> None:
-        self._etcd = etcd
+    def __init__(self, etcd: Etcd, identities_of: Callable[[int], np.ndarray | None] = lambda _: None) -> None:
+        """`identities_of` works out the identities of a past topology, if that is still stored."""
+        self._etcd, self._identities_of = etcd, cache(identities_of)
         self._decoded: dict[tuple[bytes, int], Stretch] = {}  # by key and revision; replaced, never changed
 
     def add(self, minute: Stretch, identities: np.ndarray) -> None:
         """`identities` tell a reader which of its switches are those of another topology. What was stored of the same
         time under others is merged in, so a topology that keeps changing takes no more room."""
         switches_key = keys.numbered(keys.TIMELINE_SWITCHES, minute.topology)
+        switches = codec.pack(identities=identities.tobytes(), form=IDENTITY_FORM)
         for own in (minute.widened(width) for width in WIDTHS):
             key, same_time = key_of(own), get_under(_key(own.width, own.start) + b"/", limit=READ_AT_ONCE)
             while True:
@@ -43,7 +47,7 @@ class TimelineStore:
                         stretch.renumber(self.identities(stretch.topology), identities)
                     own.take_in(stretch)
                 writes = [put(key, own.encode()), *(delete(entry.key) for entry in others)]
-                writes += [] if has_switches else [put(switches_key, codec.pack(identities=identities.tobytes()))]
+                writes += [] if has_switches else [put(switches_key, switches)]
                 unchanged = [as_read(key, stored), as_read(switches_key, has_switches)]
                 if self._etcd.txn([*unchanged, *(as_read(it.key, [it]) for it in others)], writes).succeeded:
                     break
@@ -71,7 +75,11 @@ class TimelineStore:
 
     def identities(self, topology: int) -> np.ndarray | None:
         (stored,) = self._etcd.read(get(keys.numbered(keys.TIMELINE_SWITCHES, topology)))
-        return np.frombuffer(codec.unpack(stored[0].value)["identities"], "<u8") if stored else None
+        if not stored:
+            return None
+        record = codec.unpack(stored[0].value)
+        anew = None if record.get("form") == IDENTITY_FORM else self._identities_of(topology)
+        return np.frombuffer(record["identities"], "<u8") if anew is None else anew
 
     def expire(self, retention_s: float) -> None:
         for width in WIDTHS:
