@@ -85,7 +85,7 @@ def run(config: Config, name: str) -> None:
         gnmi = SwitchWatch(config.gnmi, tracker.fabric) if config.gnmi else None
         stand_in = StandIn(config, name, ledger, tracker)
         repairs = RepairKeeper(config, ledger, tracker, name, gnmi, stand_in.alerts)
-        repairs.relapses.hand_over = stand_in.hand_over
+        repairs.relapses.hand_over = repairs.restored.hand_over = stand_in.hand_over
         notifiers, warners = notifiers_for(config, name, ledger, history, tracker, repairs, stand_in)
         in_loop = AlertFeed(history), OutcomeFeed(history, len(config.probers))
         archiving = archiver.start(config, ledger, name)

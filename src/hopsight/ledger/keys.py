@@ -47,6 +47,7 @@ LATEST_ALERT = b"hopsight/latest/"  # switch -> its last AlertEvent; put once fo
 DELIVERY = b"hopsight/delivery/"  # webhook -> Progress through the alerts
 ROUTED = b"hopsight/routed/"  # switch, NUL, a hash of a page's own labels -> Routed: see alerts/routed.py
 PAGED = b"hopsight/paged"  # Paged: see alerts/paged.py
+OUTLASTED = CHECKED + b"outlasted/"  # switch -> the last loss of writes that its alert stayed open through
 ALERTS_OPEN = b"hopsight/alerts-open/"  # a page's last position -> the alerts open then: see alerts/summaries.py
 ALERTS_INDEX = b"hopsight/alerts-index/"  # the same -> its events, by switch and by probe
 ALERTS_FILE = b"hopsight/alerts-file/"  # the same -> the name of its file in the archive

@@ -1,7 +1,8 @@
 """The pages on which an Alertmanager and the ledger disagree, since the ledger lacks events.
 
 After a restore the ledger holds alerts as open that may have ended long ago. One of those that the peer lacks is posted
-only once the localizer stands by it. The ledger also lacks alerts whose faults may go on. The peer keeps each of those,
+only once the localizer stands by it, and then mostly with a new page: see `repair/restored.py`.
+The ledger also lacks alerts whose faults may go on. The peer keeps each of those,
 worded as in doubt, until it has fired again, or hopsight has watched its switch for as long as an all-clear takes.
 
 The same time is given to a page that is ahead of the ledger for a reason that this node does not know: another node
@@ -79,7 +80,8 @@ class LostPages:
         if not restored:
             return set()
         known = {switch for switch in restored if pages.held_for(pages.alerts.last[switch])}
-        known |= restored.intersection(self._tracker.picture().standing) - kept  # that may be said of the lost alert
+        standing = restored.intersection(self._tracker.picture().standing) - kept  # that may be said of the lost alert
+        known |= standing & self._repairs.restored.keep_their_page(pages.alerts) if self._repairs else standing
         self._borne_out |= {(generation, switch) for switch in known}
         return {switch for switch in restored if (generation, switch) not in self._borne_out}
 

@@ -36,6 +36,7 @@ from hopsight.repair.labels import Labels
 from hopsight.repair.port_counters import Prometheus
 from hopsight.repair.recorder import Recorder, Seen
 from hopsight.repair.relapses import Relapses
+from hopsight.repair.restored import LOOK_S, RestoredAlerts
 from hopsight.repair.slow_racks import SlowRacks
 from hopsight.repair.verify_results import VerifyResults
 from hopsight.repair.wiring import Place, Wiring
@@ -71,6 +72,7 @@ class RepairKeeper:
         self._etcd, self._tracker, self._node = ledger.etcd, tracker, node
         self.relapses, self._probing = Relapses(ledger, tracker), config.probing
         self._timeline, self.label_store = TimelineStore(ledger.etcd, self._identities), LabelStore(ledger.etcd)
+        self.restored = RestoredAlerts(ledger, tracker)
         self.recorder, self.delays = Recorder(self._timeline), Delays.of(config.probing, tracker.fabric)
         self.slow_racks = SlowRacks(self.delays.classes)
         self.first_labels, self.forget_labels = partial(first_labels, ledger.etcd), partial(forget_labels, ledger.etcd)
@@ -102,6 +104,7 @@ class RepairKeeper:
                 FOLLOW_S,
             ),
             (self.relapses.watch, 0, FOLLOW_S),
+            (self.restored.watch, 0, LOOK_S),
             (self._read_ahead, FOLLOW_S, READ_AHEAD_S),
             (self._read_delays, DELAYS_S, DELAYS_S),
             (self.label_store.settle_import, SAVE_S, SAVE_S),

@@ -74,6 +74,6 @@ class Relapses:
         claim, update = alert.claim, {"seq": alert.last.seq + 1, "state": "updated", "at": time.time()}
         if claim.loss and not claim.parts:  # of several parts, the probes do not say which they follow
             update |= {"loss": Loss.measured(*lately), "arms": [arm for arm in claim.arms if arm.compares != "rate"]}
-        event = claim.model_copy(update=update | {"page": max(claim.page, 1) + 1, "grew": "relapse"})
+        event = claim.model_copy(update=update | {"page": max(claim.page, 1) + 1, "grew": "relapse", "note": None})
         self.hand_over(switch)
         return self._ledger.append_alert(event, generation, is_rise=True) is True

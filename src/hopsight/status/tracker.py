@@ -76,6 +76,7 @@ class Tracker:
         self._fabrics, self._viewed_at = fabrics, -math.inf  # when the last fresh view was made, of any topology
         self._mixed = MixedViews(fabrics.in_use, ledger.read_applied) if fabrics else None
         self.alerts = AlertState()
+        self.before_going_back: AlertState | None = None  # as last read before the ledger last lost writes
         self.curves = Curves()
         self._read_trouble: str | None = None  # as a sentence for the operator, like the next three
         self._lack_of_room: str | None = None
@@ -227,6 +228,9 @@ class Tracker:
         lost = self._lost_between(self.alerts, alerts)
         if lost or alerts.cursor < self.alerts.cursor or alerts.lineage.last_loss != self.alerts.lineage.last_loss:
             self._lost, self.curves = self._lost | lost, Curves()  # a chart goes by its alert's `seq`
+            earlier = self.before_going_back  # a loss may be seen first, and noted later
+            if not self.is_starting and not (earlier and earlier.lineage == self.alerts.lineage):
+                self.before_going_back = self.alerts
         self.alerts = self._history.alert_reader.thinned(alerts, time.monotonic())
 
     def _run(self) -> None:

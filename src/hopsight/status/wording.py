@@ -91,6 +91,8 @@ def _describe_link(part: Part) -> str:
 
 def describe_growth(event: AlertEvent) -> str | None:
     """Why an update pages anew."""
+    if event.grew == "relapse" and event.note:
+        return event.note
     return _GROWTHS[event.grew] if event.grew else None
 
 

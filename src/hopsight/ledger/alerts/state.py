@@ -14,6 +14,7 @@ from hopsight.ledger.lineage import Lineage
 EARLIER_ALERTS = 10  # for each switch; older ones are only in the feed
 CLAIMS = ("firing", "updated")
 WITHOUT_LEDGER = "decided while the ledger was away"  # the `note` of such a firing
+FOUND_AGAIN = "it was found again after the ledger lost writes, and may have ended and come back"  # a relapse's `note`
 MILDEST_FIRST: tuple[Kind, ...] = ("congestion", "loss", "blackhole", "corruption", "down")
 
 
