@@ -28,11 +28,13 @@ from hopsight.ledger.etcd.calls import (
     MAX_TXN_OPS,
     Message,
     delete,
+    found,
     get,
     get_under,
     holds_less_than,
     put,
     times_written,
+    written,
 )
 from hopsight.ledger.rollback import GET_LIFE, Life
 from hopsight.ledger.room import Compactor
@@ -170,8 +172,7 @@ class Archiver:
             return False
         except (Hole, Expired):
             return self._cut_short(segment, order.trimmed, unchanged) and self.archive_next()
-        self._trim(order.trimmed, order.entries[:left], unchanged)
-        return True
+        return self._trim(order.trimmed, order.entries[:left], unchanged)
 
     def check_next(self) -> None:
         """Reads the next file in turn, so that damage shows before anyone needs it, and those lost before."""
@@ -189,7 +190,7 @@ class Archiver:
             if time.monotonic() > stop_at or not self._forget_if_restored(hole):
                 break
         holes = self._index.holes() if holes else holes
-        self.holes = [*(hole.value.decode() for hole in holes), *self._alerts.holes.values()]
+        self.holes = [*(keys.text_of(hole.value) for hole in holes), *self._alerts.holes.values()]
 
     def expire(self, now: float) -> None:
         """Drops the oldest files, if they were past their retention at `now`, by the archive's clock."""
@@ -271,7 +272,7 @@ class Archiver:
         return waiting >= SEALS_PER_FILE or time.monotonic() - self._seen_at >= self._settings.file_seconds
 
     def _agree(self, segment: Segment, trimmed: int, unchanged: list[Message]) -> bool:
-        floor = put(keys.TRIMMED, keys.digits(trimmed))  # as it is, but now sure to exist
+        floor = put(keys.TRIMMED, keys.checked_digits(trimmed))  # as it is, but now sure to exist
         return self._etcd.txn(unchanged, [*_listing(segment), floor]).succeeded
 
     def _cut_short(self, segment: Segment, trimmed: int, unchanged: list[Message]) -> bool:
@@ -281,13 +282,19 @@ class Archiver:
         no_further = holds_less_than(keys.TRIMMED, keys.digits(trimmed + 1))
         return self._etcd.txn([*unchanged, no_further], [*_unlisting(segment), *_listing(lost)]).succeeded
 
-    def _trim(self, trimmed: int, entries: Sequence[bytes], unchanged: list[Message]) -> None:
+    def _trim(self, trimmed: int, entries: Sequence[bytes], unchanged: list[Message]) -> bool:
+        """False if the ledger has changed, or lacks one of the entries, whose key a store may have damaged."""
         for offset in range(0, len(entries), SEALS_PER_TRIM):
             chunk = entries[offset : offset + SEALS_PER_TRIM]
-            floor = keys.digits(trimmed + offset + len(chunk))
+            floor = trimmed + offset + len(chunk)
             seals = [keys.numbered(keys.SEAL, keys.number_in(entry)) for entry in chunk]
             drop = [delete(key) for key in (*chunk, *seals)]
-            self._etcd.txn([*unchanged, holds_less_than(keys.TRIMMED, floor)], [*drop, put(keys.TRIMMED, floor)])
+            when = [*unchanged, holds_less_than(keys.TRIMMED, keys.digits(floor)), *(written(key, 1) for key in chunk)]
+            reply = self._etcd.txn(when, [*drop, put(keys.TRIMMED, keys.checked_digits(floor))], [get(keys.TRIMMED)])
+            if not reply.succeeded and keys.number_held(found(reply)[0]) < floor:
+                self._backlog.forget()
+                return False
+        return True
 
 
 def _listing(segment: Segment) -> list[Message]:

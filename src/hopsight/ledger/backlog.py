@@ -77,6 +77,10 @@ class Backlog:
             self._order = max(self._order, order, key=lambda candidate: (candidate.last, candidate.trimmed))
         return order
 
+    def forget(self) -> None:
+        """Has the order read afresh. A key that one store had damaged would otherwise stay in it for good."""
+        self._order = Order()
+
     def _rest(self, start: int, count: int, after: int, revision: int) -> Iterator[Message]:
         """Reads the remaining entries, in parts. The last part has no end: a writer's hint is too high once the ledger
         has gone back."""
@@ -97,7 +101,7 @@ class Backlog:
                 continue
             yield from codec.decode_seals([stored[0].value for stored in takewhile(len, answers)])
             if not all(answers):
-                self._order = Order()  # or a key that one store had damaged would stay in it for good
+                self.forget()
                 raise Trimmed
             fitting = BYTES_PER_READ * len(wanted) // sum(stored[0].ByteSize() for stored in answers)
             start, size = start + len(wanted), min(most, max(FEWEST_SEALS, fitting))

@@ -104,6 +104,7 @@ class Ledger:
         self._latest = _Latest()  # replaced whole, so any thread's is good
         self._last_alert_position = 0  # only a guess: a wrong one costs a retry
         self._seals_seen = 0  # likewise
+        self._members: list[tuple[bytes, bytes]] = []  # as last read, and confirmed
         self._memory_writes, self._uncounted = MemoryWrites(), Uncounted()
 
     def close(self) -> None:
@@ -128,7 +129,7 @@ class Ledger:
         prober_key, deadline = keys.named(keys.PROBER, prober), self.etcd.deadline()
         while True:
             own_last, last = self._own_epoch.number, epochs.LastEpoch.read(self.etcd)
-            held = [int(epoch) for epoch in keys.value_held(*self.etcd.read(get(prober_key))).split()]
+            held = [*map(keys.number_of, keys.value_held(*self.etcd.read(get(prober_key))).split())]
             # If the ledger has lost its epoch and is not well past it, those of other probers may lie just ahead.
             is_near = own_last and last.number < own_last + epochs.WELL_PAST
             is_lost = own_last > last.number or (
@@ -310,7 +311,7 @@ class Ledger:
 
     def start_maintenance(self, work: Maintenance, as_of: int | None = None) -> Maintenance:
         """Returns what is in force: after a repeat, the first. Raises Overtaken; see `_change_maintenance`."""
-        key, value = keys.named(keys.MAINTENANCE, work.switch), codec.to_json(work)
+        key, value = keys.named(keys.MAINTENANCE, work.switch), codec.encode_plain(work)
         for stored in self._change_maintenance(work.switch, put(key, value), as_of):
             if stored.model_copy(update={"at": work.at}) == work:
                 return stored
@@ -323,13 +324,13 @@ class Ledger:
     def maintenance(self) -> list[Maintenance]:
         """What has neither ended nor expired."""
         stored, notes = self.etcd.read(get_under(keys.MAINTENANCE), get_under(keys.MAINTENANCE_LEFT, keys_only=True))
-        works = [codec.from_json(Maintenance, work.value) for work in stored]
+        works = [codec.decode_plain(Maintenance, work.value) for work in stored]
         noted = max((note.mod_revision for note in notes), default=0)
         self._uncounted.note(works, noted, time.monotonic(), time.time())
         return self._in_force(stored)
 
     def _in_force(self, stored: Sequence[Message]) -> list[Maintenance]:
-        works = (codec.from_json(Maintenance, work.value) for work in stored)
+        works = (codec.decode_plain(Maintenance, work.value) for work in stored)
         return [work for work in works if work.is_in_force(time.time()) and not self._uncounted.is_over(work)]
 
     def revision(self) -> int:
@@ -363,8 +364,11 @@ class Ledger:
         """The registered nodes. Every node asks from time to time, so this is also when it looks for writes that the
         ledger has lost."""
         members, current = self.etcd.read(get_under(keys.MEMBER), get(keys.GENERATION))
+        if (listed := [(member.key, member.value) for member in members]) != self._members:
+            self.etcd.confirm(keys.MEMBER, members)
+            self._members = listed
         self.rollbacks.lineage_of(current)
-        return {keys.name_in(keys.MEMBER, member.key): member.value.decode() for member in members}
+        return {keys.name_in(keys.MEMBER, member.key): keys.text_of(member.value) for member in members}
 
     def publish_coverage(self, view: Coverage, owner: Owner | None = None) -> Publication:
         """Refused if the cell has a later owner, or has had a view since `view.after_revision`. The answer then has the

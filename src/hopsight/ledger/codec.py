@@ -17,7 +17,8 @@ from pydantic import BaseModel, ValidationError
 
 from hopsight.base.records import AlertEvent, Coverage, Intent, Notice, Outcome, Reason, Seal, Suspect, Tally
 from hopsight.base.versions import VERSION, NewerRecord, fields_of
-from hopsight.ledger.etcd.calls import LedgerUnavailable
+from hopsight.ledger.etcd.calls import LedgerUnavailable, refusal_of_damage
+from hopsight.ledger.etcd.damage import with_checksum_field
 
 Model = TypeVar("Model", bound=BaseModel)
 
@@ -42,7 +43,7 @@ def _decompress(data: bytes) -> bytes:
     try:
         return zstandard.decompress(data)
     except (zstandard.ZstdError, MemoryError) as error:
-        raise LedgerUnavailable(f"a store gave a damaged record: {error}") from error
+        raise refusal_of_damage(f"record: {error}") from error
 
 
 def is_intact(record: bytes) -> bool:
@@ -79,6 +80,18 @@ def from_json(kind: type[Model], text: bytes) -> Model:
     if text.startswith(b'{"version":') and not text.startswith(_JSON_HEAD):
         _fields_of(json.loads(text))
     return kind.model_validate_json(text)
+
+
+def encode_plain(record: BaseModel) -> bytes:
+    """For the kinds of record that earlier releases read as plain JSON. Its checksum is checked as it is read."""
+    return with_checksum_field(to_json(record))
+
+
+def decode_plain(kind: type[Model], text: bytes) -> Model:
+    try:
+        return from_json(kind, text)
+    except ValueError as error:
+        raise refusal_of_damage(f"{kind.__name__} record") from error
 
 
 def encode_model(record: BaseModel) -> bytes:

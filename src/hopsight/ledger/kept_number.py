@@ -4,7 +4,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from hopsight.ledger import keys
-from hopsight.ledger.etcd.calls import with_checksum, without_checksum
+from hopsight.ledger.etcd.damage import with_checksum, without_checksum
 from hopsight.security.files import PRIVATE, write_whole
 
 

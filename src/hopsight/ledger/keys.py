@@ -5,15 +5,8 @@ A counter has no value: its count is the number of times that it was put, which 
 
 from collections.abc import Sequence
 
-from hopsight.ledger.etcd.calls import (
-    ABSENT_KEY,
-    CHECKED,
-    GENERATION_KEY,
-    SEGMENT_KEYS,
-    Message,
-    with_checksum,
-    without_checksum,
-)
+from hopsight.ledger.etcd.calls import ABSENT_KEY, GENERATION_KEY, Message, refusal_of_damage
+from hopsight.ledger.etcd.damage import CHECKED, TRIMMED_KEY, with_checksum, without_checksum
 
 ROOT = b"hopsight/"  # of all of them
 LAST_EPOCH = CHECKED + b"last-epoch"  # that was given or skipped
@@ -28,9 +21,9 @@ SEAL_COUNTER = b"hopsight/seals"  # the position of the last seal: positions cou
 SEAL = b"hopsight/seal/"  # batch -> Seal, until it is trimmed
 SEAL_ORDER = b"hopsight/order/"  # hint/batch -> nothing; its revision orders the seals, and is cheap to scan
 HINT_SLACK = 64  # a hint is a count of seals that its writer had seen, at most this far below the seal's position
-TRIMMED = b"hopsight/trimmed"  # the position up to which seals are only in the archive
-SEGMENT = SEGMENT_KEYS[0]  # last position -> Segment, the archive's table of contents
-LAST_SEGMENT = SEGMENT_KEYS[1]  # a copy of the newest Segment
+TRIMMED = TRIMMED_KEY  # the position up to which seals are only in the archive
+SEGMENT = b"hopsight/segment/"  # last position -> Segment, the archive's table of contents
+LAST_SEGMENT = b"hopsight/last-segment"  # a copy of the newest Segment
 ARCHIVE = b"hopsight/archive"  # the ID that the one true archive holds
 LEDGER_ID = CHECKED + b"ledger-id"  # in the names of the files that it writes: see archive/owners.py
 OWNED_ID = b"hopsight/owned-id/"  # that ID, or one of a ledger that this one replaced -> nothing
@@ -127,17 +120,31 @@ def named(prefix: bytes, name: str) -> bytes:
     return prefix + name.encode()
 
 
+def number_of(stored: bytes) -> int:
+    """The number in some `digits` that a store gave. Raises LedgerUnavailable, like the other readers here."""
+    if not stored.isdigit():
+        raise refusal_of_damage("number")
+    return int(stored)
+
+
+def text_of(stored: bytes) -> str:
+    try:
+        return stored.decode()
+    except UnicodeDecodeError as error:
+        raise refusal_of_damage("text") from error
+
+
 def number_in(key: bytes) -> int:
-    return int(key.rpartition(b"/")[2])
+    return number_of(key.rpartition(b"/")[2])
 
 
 def name_in(prefix: bytes, key: bytes) -> str:
-    return key.removeprefix(prefix).decode()
+    return text_of(key.removeprefix(prefix))
 
 
 def number_held(key_values: Sequence[Message]) -> int:
     """The value of a key that holds `digits`; 0 if it does not exist."""
-    return int(without_checksum(key_values[0].value)) if key_values else 0
+    return number_of(without_checksum(key_values[0].value)) if key_values else 0
 
 
 def value_held(key_values: Sequence[Message]) -> bytes:

@@ -8,7 +8,8 @@ from collections.abc import Sequence
 
 from hopsight.base.records import Fenced, Owner
 from hopsight.ledger import keys
-from hopsight.ledger.etcd.calls import Choice, Etcd, Message, found, get, holds_more_than, put, with_checksum
+from hopsight.ledger.etcd.calls import Choice, Etcd, Message, found, get, holds_more_than, put
+from hopsight.ledger.etcd.damage import with_checksum
 
 
 def write_as(

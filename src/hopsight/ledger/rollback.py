@@ -20,7 +20,6 @@ from hopsight.base.records import LostWrites
 from hopsight.ledger import codec, controls, epochs, keys
 from hopsight.ledger.etcd.calls import (
     Etcd,
-    LedgerUnavailable,
     Message,
     delete,
     delete_under,
@@ -29,10 +28,9 @@ from hopsight.ledger.etcd.calls import (
     holds,
     put,
     times_written,
-    with_checksum,
-    without_checksum,
     written,
 )
+from hopsight.ledger.etcd.damage import with_checksum, without_checksum
 from hopsight.ledger.kept_number import keep_number, read_number
 from hopsight.ledger.lineage import Generation, Lineage
 from hopsight.ledger.reached import Reached
@@ -106,7 +104,7 @@ def _try_to_note(
         delete(keys.COVERAGE),
         delete_under(keys.CELL_COVERAGE),
         *controls.doubting(),
-        put(keys.LOST, codec.to_json(loss.model_copy(update={"at": time.time()}))),
+        put(keys.LOST, codec.encode_plain(loss.model_copy(update={"at": time.time()}))),
     ]
     return last if _begin(etcd, current, known, changes, lost=True, after=after, sure=sure) else None
 
@@ -218,14 +216,11 @@ class Rollbacks:
 
 
 def _decode(records: Sequence[Message], noted: Sequence[Message]) -> tuple[Lineage, LostWrites | None]:
-    try:
-        later = [
-            codec.from_json(Generation, without_checksum(r.value)).model_copy(update={"revision": r.mod_revision})
-            for r in records
-        ]
-        return Lineage((Generation(), *later)), codec.from_json(LostWrites, noted[0].value) if noted else None
-    except ValueError as error:
-        raise LedgerUnavailable("a store gave a damaged generation") from error
+    later = [
+        codec.decode_plain(Generation, without_checksum(r.value)).model_copy(update={"revision": r.mod_revision})
+        for r in records
+    ]
+    return Lineage((Generation(), *later)), codec.decode_plain(LostWrites, noted[0].value) if noted else None
 
 
 def _unnoted_founding(lineage: Lineage, founding: int) -> tuple[int, str] | None:

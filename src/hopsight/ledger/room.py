@@ -56,7 +56,7 @@ def measure_room(etcd: Etcd, limits: Archive, is_outside: bool = False) -> Room:
     refusal, cure = None, f"check that an api node is running and can write to {limits.url or limits.path}"
     cure += ", and that etcd compacts itself: hopsight does not do so for one that others use" * is_outside
     if disk_full:
-        refusal = f"probing is stopped: {disk_full[0].value.decode()}"
+        refusal = f"probing is stopped: {keys.text_of(disk_full[0].value)}"
     elif unarchived >= limits.backlog_seals or backlog_bytes >= limits.backlog_mb << 20:
         held = f"the ledger holds {used_bytes >> 20} MB, with {unarchived} batches not yet archived"
         refusal = f"probing is stopped: {held}; {cure}"

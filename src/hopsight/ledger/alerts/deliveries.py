@@ -66,7 +66,7 @@ class _Stored(Progress, frozen=True):
 
 
 def _decode(value: bytes) -> Progress:
-    stored = codec.from_json(_Stored, value)
+    stored = codec.decode_plain(_Stored, value)
     progress = stored.whole or Progress.model_construct(**dict(stored))
     # ebbdb235 set failed events aside. Unless their alert is over they go back to their queues, as does a repeat of
     # the event that overtook one.
@@ -133,7 +133,7 @@ class Deliveries:
             now = self.read(webhook)
 
     def _write(self, webhook: str, progress: Progress, *also: Message) -> bool:
-        key, value = keys.named(keys.DELIVERY, webhook), codec.to_json(progress)
+        key, value = keys.named(keys.DELIVERY, webhook), codec.encode_plain(progress)
         unchanged = [written(key, progress.writes - 1), in_generation(progress.generation)]
         reply = self._etcd.txn(unchanged, [put(key, value), *also], [get(key)])
         return reply.succeeded or any(stored.value == value for stored in found(reply)[0])

@@ -25,16 +25,16 @@ def first_labels(etcd: Etcd, offers: Sequence[tuple[Mapping[str, str], dict[str,
     standing = []
     for start in range(0, len(offers), AT_ONCE):
         some = [(_key(own), added) for own, added in offers[start : start + AT_ONCE]]
-        writes = [_put_if_absent(key, codec.to_json(Routed(labels=added))) for key, added in dict(some).items()]
+        writes = [_put_if_absent(key, codec.encode_plain(Routed(labels=added))) for key, added in dict(some).items()]
         stored = found(etcd.txn((), [*writes, *(get(key) for key, _ in some)]))[len(writes) :]
-        standing += [codec.from_json(Routed, each[0].value).labels for each in stored]
+        standing += [codec.decode_plain(Routed, each[0].value).labels for each in stored]
     return standing
 
 
 def stored_labels(etcd: Etcd) -> list[dict[str, str]]:
     """The routing labels of every stored page and warning. A warning's are among them until it has been resolved.
     Raises LedgerUnavailable."""
-    return [codec.from_json(Routed, each.value).labels for each in etcd.read(get_under(keys.ROUTED))[0]]
+    return [codec.decode_plain(Routed, each.value).labels for each in etcd.read(get_under(keys.ROUTED))[0]]
 
 
 def forget_labels(etcd: Etcd, ended: Sequence[Mapping[str, str]]) -> None:

@@ -35,7 +35,7 @@ from hopsight.ledger import codec
 from hopsight.ledger.archive import parquet
 from hopsight.ledger.archive.owners import ID_PATTERN, UNSIGNED, signature
 from hopsight.ledger.disk import sync
-from hopsight.ledger.etcd.calls import LedgerUnavailable, with_checksum_field
+from hopsight.ledger.etcd.calls import LedgerUnavailable
 from hopsight.ledger.lineage import Feed
 
 SECONDS_PER_DAY = 86_400
@@ -86,11 +86,11 @@ class Segment(BaseModel, frozen=True, serialize_by_alias=True):
 
     def encode(self) -> bytes:
         """The record for the ledger. It has a checksum, since files are deleted and named by what it says."""
-        return with_checksum_field(codec.to_json(self))
+        return codec.encode_plain(self)
 
     @classmethod
     def decode(cls, record: bytes) -> Self:
-        return codec.from_json(cls, record)
+        return codec.decode_plain(cls, record)
 
     @property
     def file(self) -> str:

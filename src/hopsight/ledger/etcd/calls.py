@@ -5,7 +5,6 @@ import math
 import secrets
 import threading
 import time
-import zlib
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -22,6 +21,7 @@ from hopsight.ledger.etcd.channels import (
     Connection,
     Credentials,
 )
+from hopsight.ledger.etcd.damage import CHECKED, is_damaged
 from hopsight.ledger.etcd.repeats import ATTEMPT_S, Repeats
 
 # The generated module builds its classes at import, so a type checker cannot see them.
@@ -37,12 +37,11 @@ SILENT_S = 5.0  # then a connection is replaced: a proxy acknowledges what it is
 LEASE_S = 2  # as long as a call is tried. etcd looks for expired leases twice a second
 LEASED_KEY = b"hopsight/leased"
 ABSENT_KEY = b"hopsight/nothing"  # never put
-# Clients act on the values under this, and write them back to every store. So each ends with a checksum.
-CHECKED = b"hopsight/checked/"
 GENERATION_KEY = CHECKED + b"generation"
-# The records of the archive's files are JSON, with the checksum as a last field, which earlier releases pass over.
-SEGMENT_KEYS, _CHECKSUM_FIELD = (b"hopsight/segment/", b"hopsight/last-segment"), b',"checksum":"'
+SHUNNED_S = 90.0  # derived: the stores compare their contents each minute, and replace one that is damaged
+CONFIRM_S = 0.25  # chosen: a store answers that call by itself
 _COMMITS = "KV/Txn", "Lease/LeaseGrant"  # a store answers the other calls by itself, even without a quorum
+_this_thread = threading.local()  # `answered` has the client, and the index of the member, that last answered it
 
 
 class LedgerUnavailable(Exception):
@@ -149,12 +148,15 @@ class Etcd:
         self.members = [Member(address, tls) for address in addresses]
         self.seen: dict[bytes, int] = {}  # for each generation of the ledger, the last revision that an answer had
         self._preferred, self._seeing = 0, threading.Lock()
+        self._shunned = 0, -math.inf  # the member that last gave a damaged record, and until when
         self._repeats, self._news = Repeats(), threading.Condition()  # which guards it, and tells of each try's end
 
     def call(self, method: str, request: Message) -> Message:
         """Calls the members in turn until one answers: see `repeats`. Once a try has gone unanswered, each runs in a
         thread and may still answer after the next has been sent."""
         give_up_at, index, problem = time.monotonic() + GIVE_UP_S, self._preferred, ""
+        if index == self._shunned[0] and time.monotonic() < self._shunned[1]:
+            index = self._preferred = (index + 1) % len(self.members)
         tries, is_prompt = list[_Try](), self._repeats.is_prompt
         while (left_s := give_up_at - (now := time.monotonic())) > 0:
             tries.append(latest := _Try(index, now))
@@ -165,7 +167,7 @@ class Etcd:
                 threading.Thread(target=self._make, args=arguments, name="ledger-call", daemon=True).start()
             ended = self._await(tries, give_up_at)
             if ended and not ended.error:
-                self._preferred = ended.index
+                self._preferred, _this_thread.answered = ended.index, (self, ended.index)
                 return ended.reply
             if ended:
                 _raise_if_final(ended.error)
@@ -252,16 +254,30 @@ class Etcd:
         return reply
 
     def _sound_reply(self, request: Message) -> Message:
-        """Sends a transaction, and asks the next store if one gives a value that fails its checksum."""
+        """Sends a transaction, and asks the next store if one gives an answer that is damaged."""
         for _ in self.members:
-            reply = self.call("KV/Txn", request)
-            checked = (
-                stored for stored in found(reply) if stored and stored[0].key.startswith((CHECKED, *SEGMENT_KEYS))
-            )
-            if not any(fails_checksum(entry) for stored in checked for entry in stored):
+            if not is_damaged(request, reply := self.call("KV/Txn", request)):
                 return reply
-            self._preferred = (self._preferred + 1) % len(self.members)
-        raise LedgerUnavailable("a store gave a damaged record")
+            refusal = refusal_of_damage("record")
+        raise refusal
+
+    def shun(self, index: int) -> None:
+        """For a time, no call begins at that member."""
+        self._shunned = index, time.monotonic() + SHUNNED_S
+
+    def confirm(self, prefix: bytes, stored: Sequence[Message]) -> None:
+        """Compares a listing without checksums, which this thread has just read, with the other stores' copies. Each
+        entry must be of a write of its own. Raises LedgerUnavailable if all that answer have one differently."""
+        own, differs = {entry.mod_revision: (entry.key, entry.value) for entry in stored}, False
+        request, index = get_under(prefix, serializable=True).request_range, _this_thread.answered[1]
+        for member in self.members[index + 1 :] + self.members[:index]:
+            with contextlib.suppress(CallFailed):
+                copies = member.call("KV/Range", request, CONFIRM_S).kvs
+                if all(own.get(it.mod_revision) in (None, (it.key, it.value)) for it in copies):
+                    return
+                differs = True
+        if differs:
+            raise refusal_of_damage("record")
 
     def first_of(self, choices: Sequence[Choice], otherwise: Sequence[Message]) -> Message:
         """One commit, in which the first choice whose conditions hold is carried out. The reply is as from `txn`."""
@@ -297,24 +313,13 @@ def _raise_if_final(error: Exception | None) -> None:
         raise error
 
 
-def with_checksum(value: bytes) -> bytes:
-    """The value with a checksum after it, so that it sorts as before among values of one length."""
-    return b"%b#%08x" % (value, zlib.crc32(value))
-
-
-def without_checksum(value: bytes) -> bytes:
-    return value.partition(b"#")[0]
-
-
-def with_checksum_field(record: bytes) -> bytes:
-    return b'%b%b%08x"}' % (record[:-1], _CHECKSUM_FIELD, zlib.crc32(record[:-1]))
-
-
-def fails_checksum(entry: Message) -> bool:
-    if entry.key.startswith(SEGMENT_KEYS):
-        text, has_checksum, _ = entry.value.partition(_CHECKSUM_FIELD)
-        return bool(has_checksum) and entry.value != with_checksum_field(text + b"}")
-    return entry.key.startswith(CHECKED) and entry.value != with_checksum(without_checksum(entry.value))
+def refusal_of_damage(what: str) -> LedgerUnavailable:
+    """The error for a record that cannot be decoded. Calls pass over the store that last answered this thread, so the
+    caller's next try reads a sound copy."""
+    if answered := getattr(_this_thread, "answered", None):
+        etcd, index = answered
+        etcd.shun(index)
+    return LedgerUnavailable(f"a store gave a damaged {what}")
 
 
 def found(txn_reply: Message) -> list[Sequence[Message]]:

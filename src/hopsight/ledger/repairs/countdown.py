@@ -47,7 +47,7 @@ class Countdown:
         reads = *map(get_under, prefixes), get(keys.GENERATION), get(keys.ALERT_COUNTER)
         switches, links, noted, current, alerts = self._etcd.read(*reads)
         now, generation = time.monotonic(), keys.number_held(current)
-        records = [(record, codec.from_json(Work, record.value)) for record in (*switches, *links)]
+        records = [(record, codec.decode_plain(Work, record.value)) for record in (*switches, *links)]
         works = {span_of(work): work for _, work in records}
         timed = {span for span, work in works.items() if work.is_timed}
         self._due = {span: self._due.get(span, now + work.for_s) for span, work in works.items()}

@@ -23,5 +23,5 @@ def noting_ends(etcd: Etcd, works: Iterable[Work], alert_events: int) -> list[Me
     brief = (work.model_copy(update={"note": ""}) for work in works if work.peer)  # many must fit into one request
     links = [Ended(work=work, at=time.time(), alert_events=alert_events) for work in brief]
     lease = etcd.call("Lease/LeaseGrant", rpc.LeaseGrantRequest(TTL=KEPT_S)).ID if links else 0
-    records = {keys.named(keys.LINK_MAINTENANCE_ENDED, end.work.part): codec.to_json(end) for end in links}
+    records = {keys.named(keys.LINK_MAINTENANCE_ENDED, end.work.part): codec.encode_plain(end) for end in links}
     return [rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=end, lease=lease)) for key, end in records.items()]

@@ -66,11 +66,11 @@ class KnownWorks:
         prefixes = keys.MAINTENANCE, keys.LINK_MAINTENANCE, keys.LINK_MAINTENANCE_ENDED, keys.MAINTENANCE_LEFT
         asked_at, reads = time.monotonic(), [*map(get_under, prefixes), get(keys.GENERATION), get(keys.ALERT_COUNTER)]
         switches, links, ends, noted, generation, alerts = found(reply := etcd.txn((), reads))
-        works = [codec.from_json(Work, record.value) for record in (*switches, *links)]
+        works = [codec.decode_plain(Work, record.value) for record in (*switches, *links)]
         left_s = {span_of(work): work.for_s for work in works}
         for note in (codec.decode_model(Note, record.value) for record in noted):
             left_s = {span: min(seconds, note.left_s.get(span, seconds)) for span, seconds in left_s.items()}
-        ended = [codec.from_json(Ended, record.value) for record in ends]
+        ended = [codec.decode_plain(Ended, record.value) for record in ends]
         moment = keys.number_held(generation), reply.header.revision
         reading = WorksReading(
             moment=moment, works=works, ended=ended, left_s=left_s, alert_events=times_written(alerts)

@@ -51,17 +51,17 @@ def read_works(etcd: Etcd, now: float, since: int | None = None) -> Works:
     listings = map(get_under, (keys.MAINTENANCE, keys.LINK_MAINTENANCE, keys.LINK_MAINTENANCE_ENDED))
     reply = etcd.txn((), [*listings, get(keys.ALERT_COUNTER), *changes])
     switches, links, ends, counter, *changed = found(reply)
-    works = (codec.from_json(Work, entry.value) for entry in (*switches, *links))
+    works = (codec.decode_plain(Work, entry.value) for entry in (*switches, *links))
     names = (keys.name_in(keys.MAINTENANCE_CHANGED, entry.key).partition("\0") for each in changed for entry in each)
     in_force = {(work.switch, work.peer): work for work in works if work.is_in_force(now)}
     places = {(switch, peer or None) for switch, _, peer in names}
-    ended = [codec.from_json(Ended, entry.value) for entry in ends]
+    ended = [codec.decode_plain(Ended, entry.value) for entry in ends]
     return Works(in_force, places, reply.header.revision, times_written(counter), ended)
 
 
 def change_works(etcd: Etcd, read: Works, deadline: Message, started: Sequence[Work], ended: Collection[Place]) -> bool:
     """Starts and ends maintenance, all or nothing. False if any maintenance has changed since it was `read`."""
-    writes = {(work.switch, work.peer): put(_key(work.switch, work.peer), codec.to_json(work)) for work in started}
+    writes = {(work.switch, work.peer): put(_key(work.switch, work.peer), codec.encode_plain(work)) for work in started}
     writes |= {place: delete(_key(*place)) for place in ended}
     operations = [*writes.values(), *(put(keys.named(keys.MAINTENANCE_CHANGED, _name(*place))) for place in writes)]
     ends = noting_ends(etcd, (read.in_force[it] for it in ended if it in read.in_force), read.alert_events)

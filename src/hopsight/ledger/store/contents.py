@@ -6,7 +6,8 @@ etcd's database has no checksums, so a flipped bit there shows only as a differe
 from collections.abc import Iterable, Iterator
 
 from hopsight.ledger import codec, keys
-from hopsight.ledger.etcd.calls import Member, Message, fails_checksum, put, rpc
+from hopsight.ledger.etcd.calls import Member, Message, put, rpc
+from hopsight.ledger.etcd.damage import fails_checksum
 
 CALL_S, READ_S = 1.0, 10.0
 SLOWEST_BYTES_PER_S = 10 * 2**20  # at which a database is summed, from a busy disk
