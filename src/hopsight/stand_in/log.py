@@ -11,7 +11,7 @@ from pydantic import BaseModel
 
 from hopsight.base.records import AlertEvent, Intent, epoch_of
 from hopsight.ledger.disk import make_folder, sync
-from hopsight.ledger.etcd.calls import with_checksum
+from hopsight.ledger.etcd.damage import with_checksum
 
 ROOM_BYTES = 16 << 20  # derived: a quarter of an hour of eight probers' batches, and some thousands of events
 
