@@ -150,6 +150,10 @@ def test_a_lost_file_is_a_hole_that_readers_are_told_of_and_can_pass(desk, clien
         with pytest.raises(Lost, match="alert events at positions 501 to 1000 are lost") as hole:
             list(client.read_alerts())
         assert list(client.read_alerts(hole.value.cursor)) == feed[1000:]
+        holes, rest = list[Lost](), feed[:500] + feed[1000:]
+        assert list(client.read_alerts(on_hole=holes.append)) == rest
+        with closing(client.follow_alerts(on_hole=holes.append)) as events:
+            assert [next(events) for _ in rest] == rest and len(holes) == 2
         query = ["query", "select count(*) as n from alert_events", "--json", "--config", desk.config_file]
         result = subprocess.run([sys.executable, "-m", "hopsight", *query], capture_output=True, text=True)
         assert result.returncode == 3 and str(EVENTS - PAGE) in result.stdout and "501 to 1000" in result.stderr

@@ -528,3 +528,45 @@ def test_what_ebbdb235_had_set_aside_is_still_sent(run, monkeypatch):
     world = run([(0, *name.split()) for name in states], lambda *_: 204)
     assert (list(world.accepted), world.history) == (states[:4], ["c firing"])
     assert not (world.progress.waiting or world.progress.rejected)
+
+
+@pytest.mark.parametrize("status", [404, 500, 502, 503])
+def test_a_receiver_that_was_down_gets_the_news_of_lost_writes_before_any_event(run, status):
+    for back_at in range(1, 60):
+        world = run(ONE_ALERT, lambda world, _, at=back_at: status if world.now < at + 0.5 else 204, 100, lost=True)
+        assert next(iter(world.accepted)) == "ledger news" and len(world.accepted) == 1 + len(ONE_ALERT)
+
+
+def test_news_that_crashes_the_receiver_does_not_use_up_a_limit_of_one_request_a_second(run):
+    def answer(world: Run, event: str) -> int:
+        if world.now < world.asked_at + 1:
+            return 429
+        world.asked_at = world.now
+        return 500 if event == "ledger news" else 204
+
+    assert run(ONE_ALERT, answer, lost=True).accepted["b resolved"] < 25
+
+
+@pytest.mark.parametrize(("url", "sent_at"), [("http://127.0.0.1:1", 40), ("http://127.0.0.1:2", 30)])
+def test_retry_after_goes_on_through_a_restart_but_not_to_a_new_url(run, tmp_path, url, sent_at):
+    before = run(ONE_ALERT, lambda *_: Undelivered("it answers 503", 503, retry_after_s=40), until=5)
+
+    def restarted(world: Run) -> webhooks.WebhookNotifier:
+        world.now, world.progress = 30, before.progress
+        hook = Webhook.model_validate({"url": url, "secret_file": tmp_path / "secret"})
+        return webhooks.WebhookNotifier("hook", hook, world, world, clock=world)
+
+    assert sent_at <= Run(restarted, ONE_ALERT, lambda *_: 204, 100, []).accepted["a firing"] < sent_at + 1
+
+
+def test_retry_after_is_heeded_on_a_rejection(run):
+    world = run(
+        ONE_ALERT, lambda world, _: Undelivered("it answers 413", 413, retry_after_s=45) if world.now < 1 else 204
+    )
+    assert 45 <= min(world.accepted.values()) < 46
+
+
+def test_a_node_that_another_keeps_from_its_turn_tells_of_that_ones_trouble(run, monkeypatch):
+    claims = (Progress(position=0, claimed=f"another {number}", trouble="it hangs") for number in itertools.count())
+    monkeypatch.setattr(Run, "read", lambda *_: next(claims))
+    assert run(ONE_ALERT, lambda *_: 204, 20).notifier.detour == "it hangs"

@@ -54,6 +54,7 @@ OUTCOMES = "/feeds/outcomes"
 MOST_REQUEST_BYTES = 63 << 10  # derived: an api node takes 64 kB, with the headers
 LONG_BODIES = "/topology", "/labels/"  # it takes more if these are put
 TOO_LONG = "that is too long for one request: an api node takes 64 kB, so ask for less at a time"
+PROXY_REFUSALS = 404, 408, 429  # from a proxy, these say nothing of the request, or of the other nodes
 MEDIA_TYPES = "application/json", arrow.MEDIA_TYPE
 
 
@@ -255,11 +256,16 @@ class Client:
         return OutcomePage(arrow.decode(reply.content), reply.headers[arrow.CURSOR_HEADER], caught_up)
 
     def follow_alerts(
-        self, cursor: str = "", stop: threading.Event | None = None, on_going_back: OnGoingBack = None
+        self,
+        cursor: str = "",
+        stop: threading.Event | None = None,
+        on_going_back: OnGoingBack = None,
+        on_hole: OnHole = None,
     ) -> Iterator[AlertEvent]:
         """Every event after the cursor, once each, through any outage, until `stop` is set.
 
         If the ledger goes back it raises WentBack; or tells `on_going_back`, and goes on from what still stands.
+        At a hole in the archive it raises Lost; or tells `on_hole`, and goes past it.
         """
         while True:
             try:
@@ -267,6 +273,8 @@ class Client:
                 return
             except WentBack as news:
                 cursor = _tell(news, on_going_back)
+            except Lost as hole:
+                cursor = _tell(hole, on_hole)
 
     def _race_for_alerts(self, cursor: str, stop: threading.Event | None) -> Iterator[AlertEvent]:
         nodes = [self._client_of([url]) for url in self._urls]
@@ -310,10 +318,15 @@ class Client:
             if page.caught_up:
                 stop.wait(OUTCOME_REST_S)
 
-    def read_alerts(self, cursor: str = "") -> Iterator[AlertEvent]:
-        """Every event after the cursor, up to the feed's present end."""
-        for page in _read(self.alert_page, cursor):
-            yield from page.events
+    def read_alerts(self, cursor: str = "", on_hole: OnHole = None) -> Iterator[AlertEvent]:
+        """Every event after the cursor, up to the feed's present end. `on_hole` is as in `follow_alerts`."""
+        while True:
+            try:
+                for page in _read(self.alert_page, cursor):
+                    yield from page.events
+                return
+            except Lost as hole:
+                cursor = _tell(hole, on_hole)
 
     def read_outcomes(
         self, cursor: str = "", sample: int = 1, partition: int = 0, partitions: int = 1, on_hole: OnHole = None
@@ -354,6 +367,8 @@ class Client:
                 is_token_good |= reply.status_code == 503 and reply.headers.get("content-type") in MEDIA_TYPES
             elif reply.status_code in (401, 403):
                 problems[node] = denial = _detail(reply)
+            elif reply.status_code in PROXY_REFUSALS and reply.headers.get("content-type") not in MEDIA_TYPES:
+                problems[node] = f"something before it answers {reply.status_code} {reply.reason_phrase}"
             elif reply.is_client_error:
                 raise _refusal(reply)
             elif reply.status_code != 204 and reply.headers.get("content-type") not in MEDIA_TYPES:
@@ -406,10 +421,10 @@ def _refusal(reply: httpx.Response) -> Refused:
     return {404: Missing, 409: Conflict}.get(reply.status_code, Refused)(_detail(reply))
 
 
-def _tell(news: WentBack, on_going_back: OnGoingBack) -> str:
-    if on_going_back is None:
+def _tell(news: WentBack | Lost, listener: Callable[[Any], object] | None) -> str:
+    if listener is None:
         raise news
-    on_going_back(news)
+    listener(news)
     return news.cursor
 
 
@@ -438,7 +453,7 @@ class _AlertRace:
                     self._offer(cursor, self._next_page(node, cursor))
                 except ApiUnavailable:
                     self.over.wait(RETRY_PAUSE_S)
-                except WentBack as news:
+                except (WentBack, Lost) as news:
                     self._offer(cursor, news)
                 except Refused as refusal:
                     self.pages.put(refusal)
@@ -451,7 +466,7 @@ class _AlertRace:
         with self._client_of_all() as everyone:  # the race goes on if any of them takes the token
             return everyone.alert_page(cursor)
 
-    def _offer(self, asked_from: str, page: AlertPage | WentBack) -> None:
+    def _offer(self, asked_from: str, page: AlertPage | WentBack | Lost) -> None:
         """Passes on the first answer for a cursor. A node that lost the race asks again from the winner's end."""
         with self._lock:
             if asked_from == self._cursor:

@@ -39,6 +39,7 @@ class Scrape:
     alerts: AlertState
     notifiers: Sequence[Notifier]
     archiver: Archiver
+    warners: Sequence[Notifier] = ()  # which send the notices
 
     def collect(self) -> Iterable[Metric]:
         own = ProcessCollector(registry=None).collect()
@@ -143,6 +144,7 @@ class Scrape:
         attempts = {
             (*key, result): count for key, notifier in notifiers.items() for result, count in notifier.counters.items()
         }
+        attempts |= {(it.kind, it.name, "notices_failed"): it.counters["failed"] for it in self.warners}
         yield _counters("notifications", "This api node's attempts to notify.", (*labels, "result"), attempts)
 
 

@@ -89,7 +89,9 @@ def run(config: Config, name: str) -> None:
         notifiers, warners = notifiers_for(config, name, ledger, history, tracker, repairs, stand_in)
         in_loop = AlertFeed(history), OutcomeFeed(history, len(config.probers))
         archiving = archiver.start(config, ledger, name)
-        node = ApiNode(name, config, history, tracker, archiving, ledger, notifiers, repairs, *in_loop, stand_in)
+        node = ApiNode(
+            name, config, history, tracker, archiving, ledger, notifiers, repairs, *in_loop, stand_in, warners
+        )
         stack.callback(node.alert_feed.close)
         stack.callback(node.archiver.stop)
         stack.callback(node.tracker.stop)

@@ -52,6 +52,7 @@ from hopsight.ledger.history import History, NotOpen, SeqUsedAgain
 from hopsight.ledger.lineage import CURSOR_PATTERN, BadCursor, Lineage, WentBack
 from hopsight.ledger.outcomes import Selection
 from hopsight.notify.notifier import Notifier
+from hopsight.notify.notifiers import troubles_with_notices
 from hopsight.repair.keeper import RepairKeeper
 from hopsight.repair.patterns import most_names
 from hopsight.security.tokens import Roster
@@ -116,6 +117,7 @@ class ApiNode:
     alert_feed: AlertFeed
     outcome_feed: OutcomeFeed
     stand_in: StandIn
+    warners: list[Notifier]  # which send the notices
 
     @property
     def fabric(self) -> Fabric:
@@ -134,6 +136,7 @@ class ApiNode:
             self.archiver.loss,
             self.repairs.gnmi and self.repairs.gnmi.trouble,
             *(notifier.trouble or notifier.detour for notifier in self.notifiers),
+            *troubles_with_notices(self.notifiers, self.warners),
         ]
         troubles = [trouble for trouble in reported if trouble]
         picture, expected = self.tracker.picture(), [*self.config.probers, *self.config.analyzers]
@@ -234,7 +237,14 @@ def prometheus_metrics(node: Node) -> Response:
     """Every role's metrics, for Prometheus. Scrape each api node."""
     tracker = node.tracker
     scrape = metrics.Scrape(
-        node.config, node.ledger, node.status(), tracker.picture(), tracker.alerts, node.notifiers, node.archiver
+        node.config,
+        node.ledger,
+        node.status(),
+        tracker.picture(),
+        tracker.alerts,
+        node.notifiers,
+        node.archiver,
+        node.warners,
     )
     fabric = FabricSeries(scrape.picture, scrape.alerts, node.repairs)
     expiries = metrics.Expiries(tracker.expiry_times)

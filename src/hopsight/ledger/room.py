@@ -55,7 +55,7 @@ def measure_room(etcd: Etcd, limits: Archive, is_outside: bool = False) -> Room:
         backlog_bytes = max(0, used_bytes - of_alerts)
     refusal, cure = None, f"check that an api node is running and can write to {limits.url or limits.path}"
     cure += ", and that etcd compacts itself: hopsight does not do so for one that others use" * is_outside
-    if disk_full:
+    if disk_full and not is_outside:  # there it is from a backup, and no guard would clear it
         refusal = f"probing is stopped: {keys.text_of(disk_full[0].value)}"
     elif unarchived >= limits.backlog_seals or backlog_bytes >= limits.backlog_mb << 20:
         held = f"the ledger holds {used_bytes >> 20} MB, with {unarchived} batches not yet archived"

@@ -38,3 +38,10 @@ def notifiers_for(
         deliveries = Deliveries(ledger.etcd)
         for_alerts.append(WebhookNotifier(name, hook, history, deliveries, tracker.lost_alerts, flights=Flights()))
     return for_alerts, for_notices
+
+
+def troubles_with_notices(for_alerts: list[Notifier], for_notices: list[Notifier]) -> list[str]:
+    """A sentence for each Alertmanager that takes alerts, and fails on notices."""
+    failing = {(each.kind, each.name) for each in for_alerts if each.trouble}
+    troubles = (each.trouble for each in for_notices if (each.kind, each.name) not in failing)
+    return [trouble.replace("is not getting alerts", "is not getting notices") for trouble in troubles if trouble]

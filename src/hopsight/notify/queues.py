@@ -39,6 +39,8 @@ class _Backoff:
     wait_s: float = FIRST_RETRY_S / 2
     due_at: float = -math.inf
     holds_all: bool = False
+    status: int | None = None  # of the last answer
+    leads: bool = False  # of news: it is tried again just before each event
 
 
 def heads(progress: Progress, firsts: Mapping[str, int], has_news: bool) -> Iterator[Turn]:
@@ -58,6 +60,8 @@ class Queues:
         self._failed: dict[Turn, _Backoff] = {}
         self._retries_from = self._rejected_from = -math.inf  # the second: those that were set aside share one pace
         self._unwanted: set[str] = set()  # switches with several rejected events, whose next ones go after the others'
+        self._behind_news: tuple[Turn | None, float] = None, -math.inf  # an event, and until when it may follow at once
+        self._is_taking_events = False  # since the news first failed
 
     def is_new(self, turn: Turn | None) -> bool:
         """Whether no later event would go before it."""
@@ -72,7 +76,24 @@ class Queues:
 
     def next(self, turns: Collection[Turn], flying: Collection[Turn], now: float) -> tuple[float, Turn | None]:
         """When the next message is due, and which it is. New events go first, in the ledger's order, and then the
-        retries that are due."""
+        retries that are due.
+
+        A receiver that fails on news and events alike is down, and must get the news first when it is back. So an event
+        then goes only just after another try of the news.
+        """
+        due_at, turn = self._next_by_itself(turns, flying, now)
+        news, (behind, until) = self._failed.get(Turn(Kind.news)), self._behind_news
+        if not news or flying:
+            return due_at, turn
+        if behind in turns and now < until:
+            return now, behind
+        is_alike = turn is not None and turn.kind == Kind.event and self._failed.get(turn, news).status == news.status
+        self._behind_news = turn if is_alike and news.leads and not self._is_taking_events else None, -math.inf
+        return due_at, Turn(Kind.news) if self._behind_news[0] else turn
+
+    def _next_by_itself(
+        self, turns: Collection[Turn], flying: Collection[Turn], now: float
+    ) -> tuple[float, Turn | None]:
         self._failed = {turn: self._failed[turn] for turn in turns if turn in self._failed}
         busy = {turn.switch for turn in flying}
         rejected = Counter(turn.switch for turn in turns if turn.kind == Kind.rejected)
@@ -97,17 +118,22 @@ class Queues:
 
     def accepted(self, turn: Turn) -> None:
         self._failed.pop(turn, None)
-        self._retries_from = -math.inf
+        self._retries_from, self._is_taking_events = -math.inf, turn.kind == Kind.event or self._is_taking_events
 
     def rejected(self, turn: Turn, now: float, wait_s: float = RETRY_S) -> None:
         self._failed[turn._replace(kind=Kind.rejected)] = _Backoff(now, RETRY_S, now + wait_s)
         self._retries_from = now + RETRIES_APART_S * (turn.kind == Kind.rejected)
+        self._is_taking_events = True
 
     def failed(self, turn: Turn, error: Undelivered, sent_at: float, now: float) -> None:
+        is_news = turn.kind == Kind.news
+        self._is_taking_events &= not is_news or turn in self._failed
+        self._behind_news = self._behind_news[0] if is_news else None, now + RETRIES_APART_S
         backoff = self._failed.setdefault(turn, _Backoff(sent_at))
+        backoff.status, backoff.leads = error.status, now - sent_at <= ALL_WAIT_S  # no page waits for news that hangs
         backoff.wait_s = min(2 * backoff.wait_s, RETRY_S)
         backoff.due_at = now + max(backoff.wait_s, 0 if turn.switch else 4 * (now - sent_at))  # all wait for news
         is_brief = backoff.due_at <= backoff.first_at + ALL_WAIT_S
-        backoff.holds_all = is_brief and (turn.kind == Kind.news or error.status in BUSY)
+        backoff.holds_all = is_brief and (is_news or error.status in BUSY)
         self._rejected_from = now + RETRY_S if turn.kind == Kind.rejected else self._rejected_from
         self._retries_from = now + min(backoff.wait_s, RETRIES_APART_S)

@@ -7,6 +7,7 @@ Any api node may send, after claiming the attempt in the ledger. A node that die
 so causes a repeat, with the same `webhook-id`. Where the ledger began a generation, see `recoveries`.
 """
 
+import hashlib
 import math
 import time
 from collections.abc import Callable
@@ -73,10 +74,12 @@ class WebhookNotifier(Notifier):
         super().__init__(name, hook)
         self._clock, self._flights = clock, flights
         self._url, self._key = str(hook.url), read_key(hook.secret_file)
+        self._url_digest = hashlib.sha256(self._url.encode()).hexdigest()[:16]  # a URL may hold a secret
         self._history, self._deliveries, self._lost_alerts = history, deliveries, lost_alerts
         self._backlog, self._queues = Backlog(), Queues()
         self._seen: Progress | None = None
         self._seen_at = self._sent_at = self._refill_at = -math.inf
+        self._waited_s = 0.0  # of what `Retry-After` asked for, before this node started
         self._own_claim: str | None = None
         self._landed: Answer | None = None  # until the ledger has it
         self._failing: Turn | None = None  # the message that `trouble` is about
@@ -87,8 +90,16 @@ class WebhookNotifier(Notifier):
     @property
     def is_up(self) -> bool | None:
         """None also while another node keeps the claim for longer than an answer may take. Only that one can say."""
-        is_shut_out = self._clock.monotonic() - self._taken_at > ANSWER_S
-        return None if super().is_up and is_shut_out else super().is_up
+        return None if super().is_up and self._is_shut_out else super().is_up
+
+    @property
+    def detour(self) -> str | None:
+        """The trouble of the node that keeps the claim from this one."""
+        return self._seen.trouble if self._seen and self._is_shut_out else None
+
+    @property
+    def _is_shut_out(self) -> bool:
+        return self._clock.monotonic() - self._taken_at > ANSWER_S
 
     def _step(self) -> None:
         """Takes the webhook's next turn. A claim is refused once the generation is over, so all that is read before one
@@ -98,21 +109,25 @@ class WebhookNotifier(Notifier):
             self._begin(lineage)
             return
         if progress != self._seen:
+            self._waited_s = (
+                max(0, self._clock.time() - progress.asked_at) if progress.asked_at and not self._seen else 0
+            )
             self._seen, self._seen_at = progress, self._clock.monotonic()
         unchanged_s = self._clock.monotonic() - self._seen_at
         self._landed = self._landed or (self._flights.landed() if self._flights else None)
         is_taken = progress.claimed not in (None, self._own_claim) and unchanged_s < CLAIM_S
         self._taken_at = min(self._taken_at, self._clock.monotonic()) if is_taken else math.inf
+        left_s = progress.retry_after_s * (progress.asked_by in ("", self._url_digest)) - self._waited_s - unchanged_s
         if is_taken:
             self._pause(CLAIM_POLL_S)
         elif self._landed:
             self._claiming(progress, partial(self._after, self._landed))
         elif self._flying and unchanged_s > RENEW_S:
             self._claiming(progress, lambda claim: claim)
-        elif unchanged_s < progress.retry_after_s:
+        elif left_s > 0:
             self.trouble = f"webhook {self.name} is not getting alerts: it asked to wait {progress.retry_after_s:.0f} s"
             self._failing = self._failing or Turn(Kind.event)
-            self._pause(min(progress.retry_after_s - unchanged_s, CLAIM_POLL_S if self._flying else RETRY_S))
+            self._pause(min(max(left_s, 0.001), CLAIM_POLL_S if self._flying else RETRY_S))
         else:
             self._take_turn(progress, lineage)
 
@@ -130,7 +145,9 @@ class WebhookNotifier(Notifier):
             finally:  # released after a failure too: another node may be able to reach the receiver
                 changes = {field: value for field, value in after if value != getattr(claim, field)}
                 changes["claimed"] = claim.claimed if self._flying else None
-                self._deliveries.release(self.name, claim, changes)
+                self._deliveries.release(
+                    self.name, claim, changes | {"trouble": self.trouble if self._flying else None}
+                )
 
     def _begin(self, lineage: Lineage) -> None:
         """Begins a webhook's record. It may only seem new, because the ledger has lost that or was founded anew. So it
@@ -292,13 +309,14 @@ class WebhookNotifier(Notifier):
             if turn.kind == Kind.rejected:
                 self._queues.rejected(turn, self._clock.monotonic(), UNREACHED_S)
             raise error
+        if error and (wait_s := min(error.retry_after_s, LONGEST_WAIT_S)) > claim.retry_after_s:
+            asked = {"retry_after_s": wait_s, "asked_at": self._clock.time(), "asked_by": self._url_digest}
+            claim = claim.model_copy(update=asked)
         if error and error.status == GONE:
             self.stop()
             self._note_trouble(Undelivered(f"{error}, so it is sent nothing more until this api node is restarted"))
         elif error and error.status not in REJECTIONS:
             self._fail(turn, error, answer.sent_at)
-            wait_s = max(claim.retry_after_s, min(error.retry_after_s, LONGEST_WAIT_S))
-            return claim.model_copy(update={"retry_after_s": wait_s})
         elif answer.generation == claim.generation:
             if error and not turn.switch:  # news is tried again, and holds up no event meanwhile
                 self._fail(turn, error, answer.sent_at)

@@ -1,0 +1,30 @@
+"""What an api node tells an Alertmanager as it starts, and the operator of notices that do not get there."""
+
+from types import SimpleNamespace
+
+from hopsight.ledger.alerts.state import AlertState
+from hopsight.notify.notifiers import troubles_with_notices
+from hopsight.notify.posted import HEARTBEAT, timestamp
+from hopsight.notify.restarts import Restarts
+
+
+def finds_restarted(restarts: Restarts, *heartbeats_since: float) -> bool:
+    held = [{"labels": {"alertname": HEARTBEAT}, "startsAt": timestamp(at)} for at in heartbeats_since]
+    restarts.note(held, 1000, lambda: None)
+    return restarts.begin(AlertState())
+
+
+def test_a_node_that_starts_does_not_take_a_peer_with_a_heartbeat_for_restarted():
+    """It would resolve HopsightBlind again, which clustered peers pass on so late that it may end a new one."""
+    restarts = Restarts()
+    assert [finds_restarted(restarts, 10), finds_restarted(restarts, 10)] == [False, False]
+    assert finds_restarted(restarts, 999) and finds_restarted(Restarts())
+
+
+def test_a_peer_that_fails_only_on_notices_is_named():
+    def peers(**troubles: str | None) -> list:
+        return [SimpleNamespace(kind="alertmanager", name=name, trouble=it) for name, it in troubles.items()]
+
+    down, refusing = "b is not getting alerts: no connection", "a is not getting alerts: it answers 413"
+    told = troubles_with_notices(peers(a=None, b=down, c=None), peers(a=refusing, b=down, c=None))
+    assert told == ["a is not getting notices: it answers 413"]
