@@ -14,7 +14,6 @@ from hopsight.base.records import EPOCHS, INDEX_BITS, LONG_EPOCHS, LONG_NUMBER_B
 from hopsight.ledger import keys
 from hopsight.ledger.etcd.calls import (
     Etcd,
-    LedgerUnavailable,
     Message,
     get,
     holds,
@@ -59,10 +58,7 @@ class LastEpoch(NamedTuple):
     @classmethod
     def read(cls, etcd: Etcd) -> "LastEpoch":
         last, counter, skipped = etcd.read(get(keys.LAST_EPOCH), get(keys.EPOCH_COUNTER), get(keys.EPOCHS_SKIPPED))
-        try:
-            number, last_long = keys.number_held(last), times_written(counter) + keys.number_held(skipped)
-        except ValueError as error:
-            raise LedgerUnavailable("a store gave a damaged epoch") from error
+        number, last_long = keys.number_held(last), times_written(counter) + keys.number_held(skipped)
         # A ledger from when every epoch was long has used the IDs of many short ones.
         number = max(number, epoch_of(((last_long + 1) << (LONG_NUMBER_BITS + INDEX_BITS)) - 1))
         return cls(number, holds(keys.LAST_EPOCH, last[0].value) if last else written(keys.LAST_EPOCH, 0))
