@@ -1,6 +1,6 @@
 # REST8: With clustered Alertmanagers, a node's start gives `HopsightBlind` a false all-clear
 
-- **State:** fixed
+- **State:** partly
 - **Kind:** false statement
 - **Test:** `tests/notify/test_node_start.py`
 - **Found by:** an independent test of the clients and connectors
@@ -11,4 +11,5 @@
 
 **Fix.** A node that starts does so only if the peer holds no heartbeat.
 
-**Cost.** None. Blindness that begins within that time of a peer's own restart, or of an earlier blindness's end, can still meet the same delay.
+**What remains.** The script that showed it still fails, in 2 runs of 2. A trace shows that the restarted node now resolves nothing. But the peers had started a minute before, and the nodes then resolve it twice:
+once for the missing heartbeat, and again for the new one. By the times, the last peer waits 30 s for each. Leaving out the second, and the first where another node has begun the heartbeat, should halve that minute. It has not been tried.

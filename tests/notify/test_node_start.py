@@ -28,3 +28,9 @@ def test_a_peer_that_fails_only_on_notices_is_named():
     down, refusing = "b is not getting alerts: no connection", "a is not getting alerts: it answers 413"
     told = troubles_with_notices(peers(a=None, b=down, c=None), peers(a=refusing, b=down, c=None))
     assert told == ["a is not getting notices: it answers 413"]
+
+
+def test_the_heartbeat_that_follows_a_peers_restart_is_not_taken_for_another():
+    restarts = Restarts()
+    assert finds_restarted(restarts)
+    assert not finds_restarted(restarts, 999), "it resolves them twice"
