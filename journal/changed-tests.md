@@ -594,6 +594,9 @@ By a reader who wrote none of them, by reading only. No checker in `checks/` or 
 | `test_members`; the lab's exporter, which now counts packets | as strict: the old cases keep their verdicts, with samples that are dated |
 | `sim/ledger.py` calls the real ledger's rule for barring an event | the same rule, term by term |
 | `make_sample.py` keeps only alert events of its webhook | as strict for the older samples, which are never made again |
+| `test_changing_topology`, a pod that is pushed into another cell | stricter for the alert and for every sound switch but two, in six readings and not one. **Looser** for the two leaves, which need be `partial` only in some reading. That they come and go is [REA3](bugs/REA3.md)'s false `healthy`, if they are faulty; here they are sound |
+| `test_moved_alerts`, `test_platforms` | stricter |
+| `test_leaving`, `test_between`, the simulated ledger's applied topology | only how they reach the code |
 | `test_standing_in`, `test_restarted_peer`, `test_kept_pages`, `test_owed`, `test_clocks`, `test_out_of_view_after_a_restore`, two `conftest`s, the lab's desks and director, and imports | only how they reach the code |
 
 **`two-buildings`.** [FLEET1](bugs/FLEET1.md)'s arithmetic is right. With 36,000 probes, 20 losses come from 0.02% with a chance of 6.5e-5 and 21 with 2.2e-5, against e^-10 = 4.5e-5. Loss of 0.1% takes fewer than 21 once in 371.
