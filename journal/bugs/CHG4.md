@@ -19,3 +19,6 @@ So did any change of the switches' order, as when someone moves one entry of the
 - *Keeping the number, and letting the cells grow.* Every reader of a view would need that number besides the topology. It only puts the restart off, since a fleet that has grown so much needs more localizers.
 
 A prober's new link needs a new interface in its configuration, and so a restart of that prober in any case. See [live-topology.md](../live-topology.md).
+
+**With a hung prober.** The localizers wait up to 10 s for a prober that has only fallen silent, before they leave the old topology. On four cores, a loss of 5% that began 1.5 s after such a change was paged after 11.2 and 9.0 s.
+With that prober killed it took 9.2 s, and with none failed 9.4 s. The wait stays, since a node cannot go back to the topology that it has left.

@@ -11,7 +11,7 @@
 And the list is wrong too while the localizer that gives it is cut off from one of them.
 
 **Fix.** Once a prober has missed a heartbeat of another, its letters to that one also go through every live analyzer, with their own headers (`cluster/detours.py`). So the two stay live to each other, and no rack changes hands.
-The most that a NIC then got was 278.
+In three runs the most that a NIC then got was 292.
 
 Waiting for a localizer's word before taking racks over, or giving way whenever a peer falls silent, would have slowed every failover.
 
