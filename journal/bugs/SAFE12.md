@@ -10,4 +10,4 @@
 
 **Fix.** `shows_routing_round` in `repair/parts.py` decides this for every answer. A part that only passes nothing is no path, and is not out of service either. See [the decision](../unknown-parts.md).
 
-**Cost.** An alert on such a part never reads `mitigated`, even once it is really shut, and `between` is `unknown` across it.
+**Cost.** An alert on such a part never reads `mitigated`, even once it is really shut, and `between` is `unknown` across it. A drain above an empty rack that is off is `unknown` until that is in maintenance ([SAFE30](SAFE30.md)).

@@ -125,6 +125,31 @@ def test_no_drain_of_a_switch_with_no_listed_host_is_safe(tmp_path):
     assert [check(scene, it).verdict for it in ("border*", "border1", "spine1")] == ["unknown", "unknown", "safe"]
 
 
+def with_a_spare_that_is_off(folder: Path, switches: Switches) -> Scene:
+    (scene := wired(folder, switches)).notice("unreachable", "spare")
+    scene.reasons["spare"], scene.ages_s["spare"] = Reason.unreachable, np.inf
+    return scene
+
+
+def test_an_empty_rack_that_is_off_and_in_maintenance_holds_up_no_drain(tmp_path):
+    scene = with_a_spare_that_is_off(tmp_path, one_hall(spare=[]))
+    assert (found := check(scene, "spine1")).verdict == "unknown" and "put it in maintenance" in found.answer
+    assert check(scene, "spine1", beside="spare").verdict == "safe"
+    assert check(scene, "spine1", beside="spare", since=scene.picture.made_after - 3).verdict == "unknown"
+
+
+def test_a_switch_with_no_listed_host_keeps_its_paths_even_if_it_is_off_and_in_maintenance(tmp_path):
+    (switches := one_hall(spare=[]))["spine2"].remove("spare")
+    switches["spare"].remove("spine2")
+    found = check(with_a_spare_that_is_off(tmp_path, switches), "spine1", beside="spare")
+    assert found.verdict == "unknown" and "spare may still be in use" in found.answer
+
+
+def test_a_switch_with_no_listed_host_that_is_in_maintenance_but_answers_must_be_seen_to_keep_its_paths(tmp_path):
+    (scene := wired(tmp_path, one_hall(spare=[]))).notice("unreachable", "spine2", "spare")
+    assert check(scene, "spine1", beside="spare").verdict == "unsafe"
+
+
 def test_a_core_that_joins_the_racks_may_be_drained_while_another_is_left(tmp_path):
     scene = wired(tmp_path, buildings(joined=(), cores=("core1", "core2")))
     scene.unmeasured = ["core1", "core2"]  # they have no port to measure

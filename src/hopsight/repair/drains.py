@@ -13,7 +13,7 @@ from hopsight.base.repairs import Work
 from hopsight.repair.drain_schema import EVIDENCE_S, Absence, DrainReport, RackPaths
 from hopsight.repair.labels import Labels
 from hopsight.repair.members import MOST_LEGS, UNKNOWN, Members, cables_of
-from hopsight.repair.parts import LATELY_S, Parts
+from hopsight.repair.parts import LATELY_S, RETURN_S, Parts
 from hopsight.repair.reliance import relied_on
 from hopsight.repair.remains import Remains
 from hopsight.repair.side_drains import SideDrain
@@ -125,13 +125,24 @@ class _Drain:
         self._is_unseen, self._seen = sound & ~seen, Remains(wiring, tiers, seen)
         self._tiers, self._is_seen = tiers, seen
         self._carrying = Remains(wiring, tiers, sound & parts.carrying(since))
-        self._is_rack = wiring.is_edge & after[: len(fabric)]
+        self._is_spare = self._is_mute & self._is_among(self._reserved) & (parts.picture.made_after > since + RETURN_S)
+        self._is_rack = wiring.is_edge & after[: len(fabric)] & ~self._is_spare
         is_touched = self._is_rack & (self._after.paths < self._before.paths)
         racks = np.flatnonzero(is_touched)
         self._racks = racks[np.argsort(self._sound.paths[racks] / self._whole.paths[racks], kind="stable")]
         stranded = wiring.host_of_nic[(is_touched & (self._left.paths == 0))[fabric.nic_switch]]
         self._hosts = np.union1d(np.flatnonzero(self._after.ports < self._before.ports), stranded)
         self._nics = np.flatnonzero(np.isin(wiring.host_of_nic, self._hosts))
+
+    @cached_property
+    def _is_mute(self) -> np.ndarray:
+        """For each switch: whether it has no listed host and passes no probe. It is off, or it ignores probes and
+        serves what the topology leaves out. In maintenance too it is *spare*: its links need not be seen to work."""
+        return np.asarray(self._wiring.is_dead_end & self._is_among(self._parts.stopped))
+
+    def _is_among(self, places: Iterable[Place]) -> np.ndarray:
+        """For each switch, whether it is one of those places as a whole."""
+        return ~self._without(np.ones_like(self._parts.is_out), places)[: len(self._fabric)]
 
     def _without(self, is_there: np.ndarray, places: Iterable[Place]) -> np.ndarray:
         is_there = is_there.copy()
@@ -296,8 +307,13 @@ class _Drain:
             return "no link is seen to carry traffic, as just after a pause, or while analyzers await their upgrade"
         for switch in self._short_of_links(self._seen):
             return f"{self._fabric.names[switch]} has servers, and its other links are not known to work"
+        spares = np.flatnonzero(self._is_spare & (self._after.paths < self._before.paths))
+        if len(spares := spares[self._sound.paths[spares] < self._needed(spares)]):
+            return f"{listed(self._parts_at(spares[:MOST_NAMES]))} may still be in use, and would keep too few paths"
         if any(map(len, self._short_of(self._seen))):
             general = f"it relies on parts that are not seen to be healthy and to carry traffic: {listed(unseen)}"
+            if len(mute := self._racks[self._is_mute[self._racks]]):
+                general += f". If {listed(self._parts_at(mute[:MOST_NAMES]))} is out of service, put it in maintenance"
             return general + self._but_for_racks_out_of_sight()
         least, most = self._cables
         unseen_members = MEMBERS_UNSEEN + next((f". {it.lacks}" for it in self._members.values() if it.lacks), "")
