@@ -19,7 +19,7 @@ Two clusters that listed one etcd became one ledger ([LEDG2](bugs/LEDG2.md)). Bu
 
 | what has happened | who gets in |
 | --- | --- |
-| The ledger has no mark: it is new, or from an earlier release. | The first node, which marks it. |
+| The ledger has no mark: it is new, or from an earlier release. | Any node, until the first api node marks it. A prober's mark could lock its own cluster out ([LEDG21](bugs/LEDG21.md)). |
 | The secret was changed. | An api node whose `founding` file names one of the ledger's generations. It adds the mark, and the others follow within a second. |
 | The secret was changed, and every api node's folder is lost. | `note-restore`, which a restore needs anyway. It refuses if another cluster writes within 3 s. |
 

@@ -13,4 +13,4 @@
 
 **Cost.** With an etcd of one's own, each process makes one more read every 5 s, which takes no commit. An api node that starts while that etcd is away waits 2 s longer.
 
-**What is left.** Two clusters with the same secret are still taken for one. So are two that shared an etcd before the marks, and a second that arrives while no node of the first has been upgraded.
+**What is left.** Two clusters with the same secret are still taken for one. So are two that shared an etcd before the marks, and a second that arrives while no api node of the first has been upgraded.

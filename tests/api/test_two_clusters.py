@@ -76,8 +76,18 @@ def test_a_ledger_from_before_the_marks_stays_its_clusters_though_another_marks_
     desk.append("tor-0-0")
     desk.supervisor.kill("api-0", "api-1")
     desk.ledger.etcd.write(delete_under(keys.CLUSTER_MARK))
-    alerts_as("prober-0", second_cluster(desk))
+    alerts_as("api-0", second_cluster(desk))
     assert alerts_as("api-0", desk.config_file) == alerts_as("prober-0", desk.config_file) == ["tor-0-0"]
+
+
+@pytest.mark.parametrize("node", ["prober-0", "analyzer-0"])
+def test_a_node_with_a_wrong_secret_that_starts_first_locks_nobody_out(desk, node):
+    desk.supervisor.kill("api-0", "api-1")
+    desk.ledger.etcd.write(delete_under(b"hopsight/"))
+    alerts_as(node, stray := second_cluster(desk))
+    assert alerts_as("api-0", desk.config_file) == []
+    with pytest.raises(LedgerUnavailable, match="an etcd of its own"):
+        alerts_as(node, stray)
 
 
 def test_a_second_cluster_with_a_copy_of_the_secret_is_refused(desk):

@@ -51,9 +51,10 @@ class MarkedEtcd(Etcd):
     """A client whose calls raise ForeignLedger on another cluster's ledger."""
 
     def __init__(self, config: Config, tls: Credentials, is_node: bool = False, founding: Path | None = None) -> None:
-        """Only a node marks a ledger that has no mark. An api node has its ledger's first generation in `founding`."""
+        """Only an api node leaves a mark. It has its ledger's first generation in `founding`, by which it still gets in
+        once a wrong secret has been corrected."""
         super().__init__(config.etcd_endpoints, tls)
-        self._mark, self._is_node, self._founding = b"", is_node, founding
+        self._mark, self._is_api, self._founding = b"", is_node and bool(founding), founding
         with suppress(BadInput):  # a command may run on a machine that lacks the secret
             self._mark = mark_of(config)
         self._finding = True, -math.inf  # whether it is our own, and until when that holds
@@ -73,10 +74,10 @@ class MarkedEtcd(Etcd):
             raise ForeignLedger(FOREIGN)
 
     def _may_mark(self) -> bool:
-        """Whether the ledger is ours, or nobody's. A node then leaves our mark on it."""
+        """Whether the ledger is ours, or nobody's. An api node then leaves our mark on it."""
         unmarked = written(keys.CLUSTER_MARK, 0)
         unmarked.range_end = end_of(keys.CLUSTER_MARK)
-        marking = [put(self._mark)] * self._is_node
+        marking = [put(self._mark)] * self._is_api
         proofs = [get(self._mark), get(keys.numbered(keys.LINEAGE, read_number(self._founding)))]
         reply = super().call("KV/Txn", rpc.TxnRequest(compare=[unmarked], success=marking, failure=proofs))
         if reply.succeeded:
