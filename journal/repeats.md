@@ -31,3 +31,13 @@ Sixteen switches, behind a proxy that passes a fixed number of requests a second
 | --- | --- | --- | --- |
 | before | 1.5 | 146 to 152, against 96 | for all 40 s that were watched |
 | now | 1.25 | 90 to 94, as usual | for about the 3 s of the stall |
+
+## One slow store
+
+The first version guessed that slow answers mean a slow ledger. They may mean one slow store, which a client that repeats nothing never leaves ([LEDG20](bugs/LEDG20.md)).
+
+| option | verdict |
+| --- | --- |
+| let only the first answer choose the store | Needed, but not enough: during an election the slow store may really be the first. |
+| keep each store's times apart | Not built. The times of a store that is not called grow old: a dead one stays quick for ever, and one that has recovered stays slow. |
+| while answers are slow, send one call every 2 s to a second store too | Chosen, with the first. The others take turns, and no call waits for the second store, so a dead one costs nothing. |

@@ -90,3 +90,40 @@ def test_the_repeats_thin_out_through_a_long_silence_and_are_quick_again_after_o
         repeats.note_commit(30, 30 + GIVE_UP_S)
     repeats.note_commit(33, 33.01)
     assert repeats.due_at(34) == 34 + ATTEMPT_S[0]
+
+
+def test_an_answer_that_lost_to_its_repeat_draws_no_call_to_the_slow_store(monkeypatch):
+    release, threads = threading.Event(), []
+
+    def call(member: Member, *_):
+        if member.address == ADDRESSES[0]:
+            threads.append(threading.current_thread())
+            release.wait(5)
+        return member.address
+
+    monkeypatch.setattr(Member, "call", call)
+    (etcd := Etcd(ADDRESSES, None))._repeats.note_commit(0, 0.3)  # so that the first try is waited for in a thread
+    assert commit(etcd) == ADDRESSES[1]
+    release.set()
+    threads[0].join()
+    assert commit(etcd) != ADDRESSES[0]
+
+
+@pytest.mark.parametrize("next_one_s", [0, 60], ids=["two are quick", "the next is dead"])
+def test_a_client_leaves_one_slow_store_though_it_has_had_only_slow_answers(monkeypatch, next_one_s):
+    needed_s = dict(zip(ADDRESSES, (0.5, next_one_s, 0), strict=True))
+    stores_that_take(monkeypatch, needed_s.get)
+    etcd = Etcd(ADDRESSES, None)
+    for _ in range(3):
+        etcd._repeats.note_commit(0, 0.5)
+    assert any(commit(etcd) in ADDRESSES[1:] for _ in range(8))
+    assert commit(etcd) in ADDRESSES[1:]
+
+
+def test_a_slow_ledger_is_sent_one_call_more_every_two_seconds_and_a_quick_one_none():
+    repeats = Repeats()
+    assert not repeats.comparison(0, 2)
+    for _ in range(3):
+        repeats.note_commit(0, 0.5)
+    assert [further for tenth in range(80) if (further := repeats.comparison(tenth / 10, 2))] == [1, 2, 1, 2]
+    assert not repeats.comparison(100, 0)

@@ -155,19 +155,26 @@ class Etcd:
         """Calls the members in turn until one answers: see `repeats`. Once a try has gone unanswered, each runs in a
         thread and may still answer after the next has been sent."""
         give_up_at, index, problem = time.monotonic() + GIVE_UP_S, self._preferred, ""
-        if index == self._shunned[0] and time.monotonic() < self._shunned[1]:
+        if self._is_shunned(index):
             index = self._preferred = (index + 1) % len(self.members)
-        tries, is_prompt = list[_Try](), self._repeats.is_prompt
+        tries = list[_Try]()
+        with self._news:
+            now, is_prompt = time.monotonic(), self._repeats.is_prompt
+            further = method in _COMMITS and self._repeats.comparison(now, len(self.members) - 1)
+        if further and not self._is_shunned(other := (index + further) % len(self.members)):
+            self._start(_Try(other, now), tries, method, request, GIVE_UP_S)
         while (left_s := give_up_at - (now := time.monotonic())) > 0:
-            tries.append(latest := _Try(index, now))
+            latest = _Try(index, now)
             if is_prompt:
-                self._make(latest, method, request, min(left_s, ATTEMPT_S[0]))
+                tries.append(latest)
+                self._make(latest, tries, method, request, min(left_s, ATTEMPT_S[0]))
             else:
-                arguments = latest, method, request, left_s
-                threading.Thread(target=self._make, args=arguments, name="ledger-call", daemon=True).start()
+                self._start(latest, tries, method, request, left_s)
             ended = self._await(tries, give_up_at)
             if ended and not ended.error:
-                self._preferred, _this_thread.answered = ended.index, (self, ended.index)
+                _this_thread.answered = self, ended.index
+                if method not in _COMMITS:
+                    self._preferred = ended.index
                 return ended.reply
             if ended:
                 _raise_if_final(ended.error)
@@ -181,15 +188,25 @@ class Etcd:
                 index, is_prompt = self._preferred, False
         raise LedgerUnavailable(f"no quorum of the ledger answered in {GIVE_UP_S:g} s; last, {problem}")
 
-    def _make(self, attempt: _Try, method: str, request: Message, timeout_s: float) -> None:
+    def _start(self, attempt: _Try, tries: list[_Try], method: str, request: Message, timeout_s: float) -> None:
+        tries.append(attempt)
+        arguments = attempt, tries, method, request, timeout_s
+        threading.Thread(target=self._make, args=arguments, name="ledger-call", daemon=True).start()
+
+    def _make(self, attempt: _Try, tries: Sequence[_Try], method: str, request: Message, timeout_s: float) -> None:
+        """Makes one of a call's tries. Its store becomes the preferred one unless another has been quicker."""
+        reply = None
         try:
-            attempt.reply = self.members[attempt.index].call(method, request, timeout_s)
+            reply = self.members[attempt.index].call(method, request, timeout_s)
         except Exception as error:  # for the caller's thread
             attempt.error = error
         with self._news:
+            is_late = self._repeats.is_overtaken(attempt.sent_at) or any(each.reply is not None for each in tries)
+            attempt.reply = reply
             if not attempt.error and method in _COMMITS:
                 self._repeats.note_commit(attempt.sent_at, time.monotonic())
-                self._preferred = attempt.index
+                if not is_late:
+                    self._preferred = attempt.index
             elif attempt.error and not isinstance(attempt.error, CallTimedOut):
                 self._repeats.note_refusal()
             self._news.notify_all()
@@ -264,6 +281,9 @@ class Etcd:
     def shun(self, index: int) -> None:
         """For a time, no call begins at that member."""
         self._shunned = index, time.monotonic() + SHUNNED_S
+
+    def _is_shunned(self, index: int) -> bool:
+        return index == self._shunned[0] and time.monotonic() < self._shunned[1]
 
     def confirm(self, prefix: bytes, stored: Sequence[Message]) -> None:
         """Compares a listing without checksums, which this thread has just read, with the other stores' copies. Each
