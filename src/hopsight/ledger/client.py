@@ -92,7 +92,7 @@ class Ledger:
         """A prober's `least_epoch` is `epochs.by_calendar`. A `node` gives its name, to be a `controls.Witness`."""
         founding = config.state_dir / node / "founding" if node in config.apis else None
         tls = credentials(config.security.tls)
-        self.etcd = MarkedEtcd(config, tls, bool(node), founding) if config.etcd else Etcd(config.etcd_endpoints, tls)
+        self.etcd = MarkedEtcd(config, tls, founding) if config.etcd else Etcd(config.etcd_endpoints, tls)
         reached = founding.with_name("reached") if founding and config.etcd else None
         self.rollbacks = Rollbacks(self.etcd, founding, reached)
         self.controls = controls.ControlStore(self.etcd, controls.Witness.of(config, node))

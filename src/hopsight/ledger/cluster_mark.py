@@ -50,11 +50,11 @@ def mark_of(config: Config) -> bytes:
 class MarkedEtcd(Etcd):
     """A client whose calls raise ForeignLedger on another cluster's ledger."""
 
-    def __init__(self, config: Config, tls: Credentials, is_node: bool = False, founding: Path | None = None) -> None:
+    def __init__(self, config: Config, tls: Credentials, founding: Path | None = None) -> None:
         """Only an api node leaves a mark. It has its ledger's first generation in `founding`, by which it still gets in
         once a wrong secret has been corrected."""
         super().__init__(config.etcd_endpoints, tls)
-        self._mark, self._is_api, self._founding = b"", is_node and bool(founding), founding
+        self._mark, self._founding = b"", founding
         with suppress(BadInput):  # a command may run on a machine that lacks the secret
             self._mark = mark_of(config)
         self._finding = True, -math.inf  # whether it is our own, and until when that holds
@@ -77,7 +77,7 @@ class MarkedEtcd(Etcd):
         """Whether the ledger is ours, or nobody's. An api node then leaves our mark on it."""
         unmarked = written(keys.CLUSTER_MARK, 0)
         unmarked.range_end = end_of(keys.CLUSTER_MARK)
-        marking = [put(self._mark)] * self._is_api
+        marking = [put(self._mark)] * bool(self._founding)
         proofs = [get(self._mark), get(keys.numbered(keys.LINEAGE, read_number(self._founding)))]
         reply = super().call("KV/Txn", rpc.TxnRequest(compare=[unmarked], success=marking, failure=proofs))
         if reply.succeeded:
