@@ -36,4 +36,4 @@ Counting the unmarked losses for the severity should mend racks of three NICs an
 **It is now said.** `hopsight check` names the racks of up to five NICs, and coverage's `untested` has a sentence for them (`tests/cli/test_gear.py::test_check_names_the_racks_that_nic_cap_allows_too_few_probes`).
 They still read `healthy`. That statement is true, since it bounds the loss of the last 9 s, and a faulty one is not healthy once it is due. Making them `partial` was considered: every small lab would then lose `clear` and `safe` for good.
 
-**The drill was wrong,** since it demanded of every run what the arithmetic above rules out. Its fault is now in a rack of eight NICs, with the same rate, times, seed and limits. The small rack stays in the simulations above.
+**The drill was wrong,** since it demanded of every run what the arithmetic above rules out. Its fault is now in a rack of eight NICs, with the same rate, times, seed and limits. The small rack stays in the simulations above. A second reading found that no drill then timed a rack of two NICs, so the drill has a third fault of 0.3% in one: 24 of 24 simulated runs paged it within 3.6 s. That reading also reckons that one fault in 371 is out of reach, far fewer than the one in 14 that is late. So most late pages are the product's, and this bug stays open.

@@ -41,7 +41,7 @@ def test_a_drill_runs_on_a_topology_file_and_keeps_a_copy_of_it(tmp_path):
 
 @pytest.mark.cluster
 @pytest.mark.cores(8)
-@pytest.mark.parametrize("name, faults", [("two-buildings", 2), ("front-and-back", 3), ("underlay", 2)])
+@pytest.mark.parametrize("name, faults", [("two-buildings", 3), ("front-and-back", 3), ("underlay", 2)])
 def test_several_fabrics_and_one_with_no_hosts_are_watched(tmp_path, name, faults):
     finished = drill(DRILLS / f"{name}.yaml", "--out", tmp_path)
     assert finished.returncode == 0, finished.stdout + finished.stderr
