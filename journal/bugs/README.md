@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (114)
+## Open, or partly fixed (119)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -112,17 +112,22 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 | [ADMIT14](ADMIT14.md) | An api node that restarts in an outage stops all probing until the quorum is back | late or missed | `notify/test_after_an_outage.py` |
-| [DECI15](DECI15.md) | A pause on a link between buildings is not named | late or missed | `lab/sim/test_fabrics.py` |
+| [DECI15](DECI15.md) | A pause on a link between buildings is not named (partly fixed) | late or missed | `lab/sim/test_fabrics.py`, `repair/test_fabrics.py` |
+| [LEAF2](LEAF2.md) | Two sound leaves were paged once, beside a dead ToR and a lossy one | wrong answer | none yet |
 | [LEDG2](LEDG2.md) | Two clusters that list the same etcd become one ledger (partly fixed) | false statement | `api/test_two_clusters.py` |
 | [LEDG9](LEDG9.md) | A cluster that is restored from another's backup owns that one's archive files (partly fixed) | lost data | `ledger/archive/test_shared_archive.py` |
 | [MANY1](MANY1.md) | Of a thousand switches that fail at once, half are never paged | late or missed | none yet |
+| [MOVE1](MOVE1.md) | Adding one rack leaves another, unchanged pod unwatched for 12 to 24 s (partly fixed) | late or missed | `lab/sim/test_moved_pods.py` |
 | [PAGE25](PAGE25.md) | A switch that comes back sound while the ledger is away is paged | wrong answer | `repair/gnmi/test_power.py` |
 | [READ1](READ1.md) | Behind tightly policed mirrors, a leaf's loss gives false `last_hop_loss` notices | wrong answer | `lab/sim/test_still_wrong.py` |
 | [READ2](READ2.md) | A nearly dead ToR gives a false `ambiguous_loss` notice at the other ToR of its pod | wrong answer | `lab/sim/test_still_wrong.py` |
+| [REST5](REST5.md) | A flipped bit in etcd's own count or revision of a key is believed | false statement | `ledger/test_damaged_answers.py` |
+| [REST8](REST8.md) | With clustered Alertmanagers, a node's start gives `HopsightBlind` a false all-clear (partly fixed) | false statement | `notify/test_node_start.py` |
 | [SAFE26](SAFE26.md) | A link with no host below it that drops all IPv6 downwards gets no page and no notice | late or missed | `lab/sim/test_fabrics.py` |
+| [TUN6](TUN6.md) | A ToR whose IPv6 tunnel has stopped can be paged for losing IPv6, and its alert can outlast a repair | wrong answer | none yet |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_still_wrong.py`, `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py`, `lab/sim/test_sound_gear.py` |
 
-## Fixed (1028)
+## Fixed (1041)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -168,7 +173,12 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [LEDG11](LEDG11.md) | A node without the ledger takes the fleet back to an old topology, or holds up a new one | false statement | `cluster/test_rollout_without_the_ledger.py` |
 | [LEDG12](LEDG12.md) | Only the api nodes' certificates are watched | late or missed | `security/test_expiry.py` |
 | [LEDG13](LEDG13.md) | After a restore, the loss of the last files from before it is told to nobody | lost data | `ledger/archive/test_archive_loss.py` |
+| [LEDG20](LEDG20.md) | One slow store captures the nodes, though the other two are quick | late or missed | `ledger/test_repeats.py` |
+| [LEDG21](LEDG21.md) | One machine with a wrong secret locks a new cluster out of its own etcd | crash or hang | `api/test_two_clusters.py` |
 | [MIL3](MIL3.md) | At a million NICs, a ledger that has become slow can stay so, and hopsight blind | late or missed | `ledger/test_repeats.py` |
+| [MOVE2](MOVE2.md) | While any prober is down, a removed switch's alert never resolves | late or missed | `lab/sim/test_moved_pods.py`, `localizer/cells/test_seat.py` |
+| [MOVE3](MOVE3.md) | A cut between two probers breaks `nic_cap` | other | `cluster/test_detours.py` |
+| [MOVE4](MOVE4.md) | A prober that cannot reach a cell's two holders keeps that cell's racks | late or missed | `lab/sim/test_partial_cuts.py` |
 | [PAGE10](PAGE10.md) | A confirmed alert is not paged once the quorum is lost | late or missed | `notify/test_last_known.py` |
 | [PAGE11](PAGE11.md) | An ended alert pages again, "because Alertmanager has restarted" | wrong answer | `notify/test_last_known.py` |
 | [PAGE12](PAGE12.md) | A page that began unconfirmed does not keep its routing labels | wrong answer | `notify/test_last_known.py` |
@@ -186,6 +196,13 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [PAGE24](PAGE24.md) | A webhook that hangs is never reported as failing | late or missed | `notify/test_awkward_receivers.py` |
 | [PAGE26](PAGE26.md) | With gNMI straight from the switches, a switch that is off pages if eight others went off just before | wrong answer | `repair/gnmi/test_direct_readings.py` |
 | [PAGE27](PAGE27.md) | `notify.muted_notices` takes any word | other | `repair/test_warnings.py` |
+| [REST3](REST3.md) | After a restore and a restart, a fault that came back pages no webhook, and reads as acknowledged | late or missed | `api/test_found_after_a_restore.py` |
+| [REST4](REST4.md) | One flipped bit in a maintenance record crashes every localizer | crash | `ledger/test_damaged_answers.py` |
+| [REST6](REST6.md) | Events overtake `ledger.went_back`, which the receiver then ignores | false statement | `notify/test_awkward_receivers.py` |
+| [REST7](REST7.md) | `Retry-After` begins again at each restart, even for a new URL | late or missed | `notify/test_awkward_receivers.py` |
+| [REST9](REST9.md) | `status` does not name a receiver that fails only on notices, or at another node | late or missed | `notify/test_node_start.py`, `notify/test_awkward_receivers.py` |
+| [REST10](REST10.md) | The Python client cannot pass a hole in the alerts, and stops at a proxy's refusal | other | `api/test_moved_alerts.py`, `api/test_proxy_refusals.py` |
+| [REST11](REST11.md) | A backup made with a full disk stops probing for good in an etcd of one's own | late or missed | `ledger/test_full_disk_note.py` |
 | [SAFE12](SAFE12.md) | A dead part that no routed probe crosses reads `mitigated`, and `between` is `clear` across it | wrong answer | `repair/test_unknown_parts.py` |
 | [SAFE13](SAFE13.md) | The ports of a server with only IPv6 addresses are not found | wrong answer | `repair/test_unknown_parts.py` |
 | [SAFE14](SAFE14.md) | The past reads `clear` after the links between buildings have changed | wrong answer | `repair/test_unknown_parts.py` |
@@ -200,6 +217,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [SAFE23](SAFE23.md) | No bundle passes `verify` if counters are dated by their last change | late or missed | `repair/gnmi/test_state.py` |
 | [SAFE24](SAFE24.md) | A gNMI feed that brings no port's state looks sound | wrong answer | `repair/gnmi/test_feed.py` |
 | [SAFE25](SAFE25.md) | A hostfile's options and counts are taken for hosts | late or missed | `repair/test_between.py` |
+| [SAFE30](SAFE30.md) | An empty rack's ToR that is off stops every drain above it from being `safe`, even in maintenance | late or missed | `repair/test_unknown_parts.py` |
 | [SET1](SET1.md) | `mirror-config` printed a set-up that can restart a SONiC switch | harm to a switch | `cli/test_platforms.py` |
 | [SET2](SET2.md) | On EOS, a family that was taken off the probers stayed mirrored | harm to a switch | `cli/test_platforms.py` |
 | [SET3](SET3.md) | Hosts lost their IPv6 addresses unsaid, and their ToR read healthy | wrong answer | `topology/test_dropped_input.py` |
