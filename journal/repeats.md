@@ -41,3 +41,5 @@ The first version guessed that slow answers mean a slow ledger. They may mean on
 | let only the first answer choose the store | Needed, but not enough: during an election the slow store may really be the first. |
 | keep each store's times apart | Not built. The times of a store that is not called grow old: a dead one stays quick for ever, and one that has recovered stays slow. |
 | while answers are slow, send one call every 2 s to a second store too | Chosen, with the first. The others take turns, and no call waits for the second store, so a dead one costs nothing. |
+
+With one store 0.7 s or 0.9 s late and the others paused in turn, `/status` is now ready in every reading, where it was in 12 to 46%. Behind the limiting proxy, with 1.25 or 1.5 times the usual load, hopsight still sees again after the stall.
