@@ -605,3 +605,6 @@ With all 40,000 probes of the 10 s it is still once in 1,360. To miss only once 
 But that explains one failure in 371, and the drill failed about one run in 14. The rest is the product's, as are the late pages at four NICs. The new drill is easier, and no drill now times a fault in a rack of two NICs.
 Two simulations keep the old demand, and FLEET1 must stay open while such a rack reads `healthy`. The one for two hosts passes by luck: at 3% of pages late, new draws fail one of its twelve seeds about three times in ten.
 A fault of 0.3% in a rack of two NICs would put that case back on real processes, with room to spare.
+The drill now has that fault.
+
+In `test_two_clusters`, the stranger that marks a ledger first is now an api node and not a prober. That is as strict: since [LEDG21](bugs/LEDG21.md) a prober marks nothing, so the old form would check nothing.

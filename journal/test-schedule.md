@@ -108,3 +108,16 @@ A worker holds only its group and, near that group's end, the next; so the hung 
 It had hung once in an earlier independent test, and that lead was not followed.
 
 Any test that takes 30 minutes now fails by name, with its stacks. That is pytest's own `faulthandler_timeout`: a signal or a timer would not do, since this hang kept the GIL.
+
+## Reds after the fixes to 0.3.0
+
+A whole run on `377678db`, on 21 cores, took 28.5 minutes: 5,852 passed, 77 failed as expected, and 15 failed.
+
+| test | cause |
+| --- | --- |
+| `test_leaving`, eleven cases | its stand-in for a node lacked a new attribute |
+| `test_work_and_size` | naming the small racks took work in proportion to the fleet, at every view |
+| `test_what_is_said` | the new rule for [REG4](bugs/REG4.md) was too wide |
+| one each in `test_distinct_pages` and `test_relay` | see the `PAGE` bugs from 30 on |
+
+One test failed once on overloaded cores, and was not traced: `test_after_a_loss::test_a_webhook_that_is_newer_than_the_backup_is_told_too`. By reading, it restores before both api nodes need have seen the alert. If so, the node that had not seen it owes the webhook an all-clear that it cannot know of, and the test is right to fail.

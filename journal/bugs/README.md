@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (119)
+## Open, or partly fixed (121)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -121,13 +121,15 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [PAGE25](PAGE25.md) | A switch that comes back sound while the ledger is away is paged | wrong answer | `repair/gnmi/test_power.py` |
 | [READ1](READ1.md) | Behind tightly policed mirrors, a leaf's loss gives false `last_hop_loss` notices | wrong answer | `lab/sim/test_still_wrong.py` |
 | [READ2](READ2.md) | A nearly dead ToR gives a false `ambiguous_loss` notice at the other ToR of its pod | wrong answer | `lab/sim/test_still_wrong.py` |
+| [REST3](REST3.md) | After a restore and a restart, a fault that came back pages no webhook, and reads as acknowledged (partly fixed) | late or missed | `api/test_found_after_a_restore.py` |
 | [REST5](REST5.md) | A flipped bit in etcd's own count or revision of a key is believed | false statement | `ledger/test_damaged_answers.py` |
 | [REST8](REST8.md) | With clustered Alertmanagers, a node's start gives `HopsightBlind` a false all-clear (partly fixed) | false statement | `notify/test_node_start.py` |
+| [SAFE12](SAFE12.md) | A dead part that no routed probe crosses reads `mitigated`, and `between` is `clear` across it (partly fixed) | wrong answer | `repair/test_unknown_parts.py` |
 | [SAFE26](SAFE26.md) | A link with no host below it that drops all IPv6 downwards gets no page and no notice | late or missed | `lab/sim/test_fabrics.py` |
 | [TUN6](TUN6.md) | A ToR whose IPv6 tunnel has stopped can be paged for losing IPv6, and its alert can outlast a repair | wrong answer | none yet |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_still_wrong.py`, `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py`, `lab/sim/test_sound_gear.py` |
 
-## Fixed (1041)
+## Fixed (1039)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -196,14 +198,12 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [PAGE24](PAGE24.md) | A webhook that hangs is never reported as failing | late or missed | `notify/test_awkward_receivers.py` |
 | [PAGE26](PAGE26.md) | With gNMI straight from the switches, a switch that is off pages if eight others went off just before | wrong answer | `repair/gnmi/test_direct_readings.py` |
 | [PAGE27](PAGE27.md) | `notify.muted_notices` takes any word | other | `repair/test_warnings.py` |
-| [REST3](REST3.md) | After a restore and a restart, a fault that came back pages no webhook, and reads as acknowledged | late or missed | `api/test_found_after_a_restore.py` |
 | [REST4](REST4.md) | One flipped bit in a maintenance record crashes every localizer | crash | `ledger/test_damaged_answers.py` |
 | [REST6](REST6.md) | Events overtake `ledger.went_back`, which the receiver then ignores | false statement | `notify/test_awkward_receivers.py` |
 | [REST7](REST7.md) | `Retry-After` begins again at each restart, even for a new URL | late or missed | `notify/test_awkward_receivers.py` |
 | [REST9](REST9.md) | `status` does not name a receiver that fails only on notices, or at another node | late or missed | `notify/test_node_start.py`, `notify/test_awkward_receivers.py` |
 | [REST10](REST10.md) | The Python client cannot pass a hole in the alerts, and stops at a proxy's refusal | other | `api/test_moved_alerts.py`, `api/test_proxy_refusals.py` |
 | [REST11](REST11.md) | A backup made with a full disk stops probing for good in an etcd of one's own | late or missed | `ledger/test_full_disk_note.py` |
-| [SAFE12](SAFE12.md) | A dead part that no routed probe crosses reads `mitigated`, and `between` is `clear` across it | wrong answer | `repair/test_unknown_parts.py` |
 | [SAFE13](SAFE13.md) | The ports of a server with only IPv6 addresses are not found | wrong answer | `repair/test_unknown_parts.py` |
 | [SAFE14](SAFE14.md) | The past reads `clear` after the links between buildings have changed | wrong answer | `repair/test_unknown_parts.py` |
 | [SAFE15](SAFE15.md) | A link with no host below it that is dead one way makes a drain `safe` | wrong answer | `lab/sim/test_fabrics.py` |

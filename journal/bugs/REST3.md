@@ -1,6 +1,6 @@
 # REST3: After a restore and a restart, a fault that came back pages no webhook, and reads as acknowledged
 
-- **State:** fixed
+- **State:** partly fixed
 - **Kind:** late or missed
 - **Test:** `tests/api/test_found_after_a_restore.py`
 - **Found by:** independent tests of the connectors, and of the restore
@@ -16,4 +16,5 @@ An api node that followed the ledger up to the loss, and saw no end of the alert
 A resolution and a new firing, as a running localizer writes them, would have been a false all-clear for a fault that never ended.
 
 **Cost.** After a restore with every api node restarted, each fault that lasts pages once more, and must be acknowledged again.
-An api node that was cut off before the resolution takes the alert for one that lasted. That decides only if all other api nodes and the localizers were restarted.
+
+**What is left.** An api node that was cut off before the resolution takes the alert for one that lasted. That decides only if all other api nodes and the localizers were restarted.
