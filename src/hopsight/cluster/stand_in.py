@@ -44,6 +44,7 @@ class Asked(BaseModel):
     stamp: str | None = Field(None, description="of the rules by which a prober plans")
     last_batch: tuple[int, int, str] | None = Field(None, description="its ID, its capacity and its plan in hex")
     spent: dict[int, int] = Field({}, description="of earlier batches that have ended, how many IDs each has used")
+    most_read: int | None = Field(None, description="with a batch: the largest `read_to` of all api nodes just now")
     event: AlertEvent | None = None
     seqs: dict[str, int] = Field({}, description="of each switch, the last unconfirmed event that the asker has")
     is_starting: bool = Field(False, description="it only wants the events, whether or not the node stands in")
@@ -62,6 +63,7 @@ class Answer(BaseModel):
     events: list[AlertEvent] = Field(description="the unconfirmed ones after the asker's `seqs`")
     at: float | None = Field(None, description="by the node's own monotonic clock")
     confirmed: list[AlertEvent] = Field([], description="an `outline` of each alert that was asked `about`, as read")
+    read_to: int | None = Field(None, description="how many of the feed's events the node has read")
     works_at: Moment | None = None
     works: WorksReading | None = Field(None, description="the node's, if that is newer than the asker's")
 
@@ -131,13 +133,15 @@ class LedgerOrStandIn:
         `spent` is as in `Asked`."""
         if self._next_batch is None and not self._epochs:
             raise LedgerUnavailable("this prober has no probe IDs left to use without the ledger")
-        self._ask_all(stamp=stamp)  # or each refusal would leave batches at some nodes that are never sent
+        answers = self._ask_all(stamp=stamp)  # or each refusal would leave batches at some nodes that are never sent
+        read = [answer.read_to for answer in answers if answer.read_to is not None]  # an earlier release does not say
+        most_read = max(read, default=None) if len(read) == len(answers) else None
         first = self._next_batch or batch_id(self._epochs.popleft(), 0)
         batches = [
             it for it in range(first, first + how_many * MAX_BATCH, MAX_BATCH) if epoch_of(it) == epoch_of(first)
         ]
         self._next_batch = after if epoch_of(after := batches[-1] + MAX_BATCH) == epoch_of(first) else None
-        self._ask_all(stamp=stamp, last_batch=(batches[-1], capacity, plan.hex()), spent=spent)
+        self._ask_all(stamp=stamp, last_batch=(batches[-1], capacity, plan.hex()), spent=spent, most_read=most_read)
         return batches
 
     # For a localizer

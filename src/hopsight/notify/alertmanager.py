@@ -111,7 +111,7 @@ class AlertmanagerNotifier(PeerNotifier):
             self._settle_without_peer(is_ledger_there)
             raise
         if not is_ledger_there:
-            self._post_from_memory(held, peer_now)
+            self._post_from_memory(held, peer_now, unless_read_since=True)
             raise LedgerUnavailable("this node has not read the ledger since it last failed")
         try:
             alerts, next_at = self._post_with_ledger(held, peer_now, asked_at)
@@ -149,7 +149,7 @@ class AlertmanagerNotifier(PeerNotifier):
         self._send([*health, *unsettled, *self._routing.dress(faults, alerts), *over])
         self._health.may_have_paged -= {alert["labels"]["alertname"] for alert in over}
         unsent = {key for key in are_open - pages.held.keys() if dict(key)["switch"] in doubted}
-        self._restarts.posted(alerts, are_open - (unsent - self._restarts.were_open), uncleared)
+        self._restarts.posted(alerts, are_open - (unsent - self._restarts.were_open), uncleared, unconfirmed)
         self._routing.store(are_open, alerts)
         if self._owed and len(uncleared) < MOST_CLEARED:
             self._owed.forget_unowed()
@@ -158,19 +158,23 @@ class AlertmanagerNotifier(PeerNotifier):
             next_at = time.monotonic() + LOOK_S
         return alerts, min(next_at, self._health.pages_at, self._all_clears.next_at, self._health.lapse_moves_at)
 
-    def _post_from_memory(self, held: list[Posted], peer_now: float) -> None:
-        """Posts the pages that are due, confirmed or not. Their ends wait for the ledger."""
+    def _post_from_memory(self, held: list[Posted], peer_now: float, unless_read_since: bool = False) -> None:
+        """Posts the pages that are due, confirmed or not. Their ends wait for the ledger. With `unless_read_since`, a
+        node that has just gained the ledger leaves them to its next step, which gives them their stored labels."""
         health = [*self._health.sight(held, peer_now, time.monotonic()), *self._health.kept_up(held, peer_now)]
         if not self._known:
             return self._send(health)
         pages = Pages(self._settings, alerts := self._known.alerts(), held)
+        if unless_read_since and self._known.is_ledger_there:  # after `alerts`, which may be from that very reading
+            return self._send(health)
         self._paged_from = alerts
         if self._owed:
             self._owed.note(pages, peer_now)
         doubted, known = self._lost.doubted(pages, set()), set(map(content, pages.held.values()))
         lacking = self._known.confirmed(pages, self._restarts.ended_there)
         posts = self._unless_held_back(pages, (it for it in lacking if it.fired.switch not in doubted), peer_now)
-        posts |= self._unless_held_back(pages, self._known.unconfirmed(alerts), peer_now, is_unconfirmed=True)
+        unconfirmed = self._known.unconfirmed(pages, self._restarts.ended_there)
+        posts |= self._unless_held_back(pages, unconfirmed, peer_now, is_unconfirmed=True)
         news = [page for page in posts.values() if content(page) not in known]
         self._send([*health, *self._routing.dress(news, alerts, has_ledger=False)])
         self._restarts.posted_from_memory([*news, *pages.held.values()])
@@ -180,7 +184,7 @@ class AlertmanagerNotifier(PeerNotifier):
         if not self._known:
             return []
         pages = Pages(self._settings, alerts := self._known.alerts(), held)
-        lacking = (it for it in self._known.unconfirmed(alerts) if it.state != "resolved" and not pages.held_for(it))
+        lacking = (it for it in self._known.unconfirmed(pages) if it.state != "resolved" and not pages.held_for(it))
         posts = self._unless_held_back(pages, lacking, peer_now, is_unconfirmed=True)
         return self._routing.dress([*posts.values()], alerts, has_ledger=False)
 

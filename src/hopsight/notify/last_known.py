@@ -41,11 +41,16 @@ class LastKnown:
         """Empty at a node that has not read the ledger since it started, since its pages would lack labels."""
         return self._stand_in.alerts() if self._stand_in.knows_the_past else NOTHING
 
-    def unconfirmed(self, alerts: AlertState) -> Iterator[Alert]:
+    def unconfirmed(self, pages: Pages, ended_there: Container[Key] = ()) -> Iterator[Alert]:
         """The alerts, open or ended, whose last page is for an unconfirmed event that no node can have overtaken."""
         claims = self._claims()
-        for switch in filter(self._stand_in.is_current, {switch for switch, _ in claims}):
-            yield from (alert for alert in alerts.alerts_of(switch) if (switch, alert.raised.seq) in claims)
+        for switch in {switch for switch, _ in claims}:
+            is_current = self._stand_in.is_current(switch)
+            for alert in pages.alerts.alerts_of(switch):
+                is_known = is_current or (alert.state != "resolved" and self._stand_in.has_read_the_most)
+                is_unconfirmed = (switch, alert.raised.seq) in claims
+                if is_known and is_unconfirmed and key_of(pages.last_of(alert)) not in ended_there:
+                    yield alert
 
     def confirmed(self, pages: Pages, ended_there: Container[Key]) -> Iterator[Alert]:
         """The open alerts whose last page the ledger has confirmed, and the peer lacks."""

@@ -148,6 +148,8 @@ class Notifier(ABC):
 
     def _get(self, url: str, headers: dict[str, str]) -> tuple[httpx.Headers, bytes]:
         reply = self._call("GET", url, headers, None)
+        if self.trouble and (detour := self.detour) and detour not in self.trouble:  # only a delivery ends the trouble
+            self.trouble += f"; {detour}"
         return reply.headers, reply.content
 
     def _post(self, url: str, headers: dict[str, str], body: bytes) -> None:

@@ -7,7 +7,7 @@ therefore opened there again for a moment, in words that say that it is over.
 
 import heapq
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 
 from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.notify.pages import Pages
@@ -25,6 +25,7 @@ class Restarts:
         self.were_open: set[Key] = set()  # the pages there after the last post
         self.ended_there: set[Key] = set()  # those of them that another node has resolved
         self._forgotten: set[Key] = set()  # and those that went with a restart
+        self._put_off_at = -math.inf  # by the peer's clock: when the closing of some of those last had to wait
         self._read = "", -math.inf  # the peer's `_start_of` and its clock, at the last reading
         self._told: tuple[str, int] | None = None  # its `_start_of` and the ledger's generation, at the last `begin`
         self._cleared: dict[str, int] = {}  # for each switch, the `seq` up to which it has since had the resolutions
@@ -53,11 +54,16 @@ class Restarts:
     def to_close(self, pages: Pages, are_open: set[Key]) -> Iterator[tuple[Alert, LabelSet]]:
         """The pages that the peer had before it restarted and that have ended since, unless another node has had time
         to see to them."""
-        start, peer_now = self._read
-        forgotten = self._forgotten - are_open if not start or peer_now - unix_s(start) < TO_CLOSE_S else set()
+        forgotten = self._forgotten - are_open if self._may_close else set()
         for switch in {dict(key)["switch"] for key in forgotten}:
             for alert in pages.alerts.alerts_of(switch):
                 yield from ((alert, labels) for labels in pages.ended(alert) if key_of(labels) in forgotten)
+
+    @property
+    def _may_close(self) -> bool:
+        """Whether this node would have seen it, had another opened a forgotten page again to close it."""
+        start, peer_now = self._read
+        return not start or peer_now - max(unix_s(start), self._put_off_at) < TO_CLOSE_S
 
     def uncleared(self, alerts: AlertState, undecided: set[str]) -> list[str]:
         """The switches with events since the peer last had their resolutions, the latest in the ledger first."""
@@ -75,15 +81,21 @@ class Restarts:
             if (key := key_of(labels)) not in pages.held and (key in self.were_open or not pages.has_open_twin(labels))
         )
 
-    def posted(self, alerts: AlertState, are_open: set[Key], cleared: list[str]) -> None:
-        """Notes that the peer has had the ledger's word."""
+    def posted(
+        self, alerts: AlertState, are_open: set[Key], cleared: list[str], unsettled: Container[str] = ()
+    ) -> None:
+        """Notes that the peer has had the ledger's word, but for the `unsettled` switches."""
+        if put_off := {key for key in self._forgotten if dict(key)["switch"] in unsettled and self._may_close}:
+            self._put_off_at = self._read[1]
         self._cleared |= {switch: alerts.last[switch].last.seq for switch in cleared}
-        self.were_open, self.ended_there, self._forgotten = are_open, set(), self._forgotten & are_open
+        self.were_open, self.ended_there, self._forgotten = are_open, set(), (self._forgotten & are_open) | put_off
 
     def posted_from_memory(self, pages: list[Posted]) -> None:
         """Notes that the peer holds those pages, among others."""
         keys = {key_of(page["labels"]) for page in pages}
         self.were_open, self._forgotten = self.were_open | keys, self._forgotten - keys
+        if self._forgotten and self._may_close:
+            self._put_off_at = self._read[1]
 
     def recalled(self, switch: str) -> None:
         """Notes that more of a switch's ended alerts are known. The peer may lack their ends."""

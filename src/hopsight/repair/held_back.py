@@ -52,11 +52,13 @@ def _has_left_with(link: Place, alert: Alert, wiring: Wiring, begun: Iterable[Pl
 
 class Holds:
     """An alert stays open for half a minute after its loss. So one that was held back stays so after its maintenance,
-    while its link is seen to lose nothing. Thread-safe."""
+    while its link is seen to lose nothing. A node that goes blind holds it until it should have resolved.
+    Thread-safe."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._held: dict[tuple[str, int], tuple[float, float]] = {}  # when it was last in maintenance, and last held
+        self._overdue_at: dict[tuple[str, int], float] = {}  # of those whose link was clean when last seen
 
     def outlast_maintenance(self, now: float) -> bool:
         """Whether any does. Its loss may come back at any moment."""
@@ -64,23 +66,30 @@ class Holds:
             return any(worked_at < held_at > now - UNSEEN_S for worked_at, held_at in self._held.values())
 
     def lasts(
-        self, alert: Alert, is_in_maintenance: bool, clean_s: float, now: float, ended_s: float = math.inf
+        self, alert: Alert, is_in_maintenance: bool, clean_s: float | None, now: float, ended_s: float = math.inf
     ) -> bool:
         """Whether the alert is still kept from the pager. `is_in_maintenance` is the answer of `is_held_back`, and
         `ended_s` that of `since_its_end_s`. By that, a node that did not see the end takes the hold up, if the link has
-        been clean ever since."""
+        been clean ever since. `clean_s` is None while this node is blind."""
         with self._lock:
             name = alert.fired.switch, alert.raised.seq
             worked_at, held_at = self._held.pop(name, (-math.inf, -math.inf))
-            if now - held_at >= UNSEEN_S and (alert.state == "resolved" or clean_s >= ended_s):
+            overdue_at = self._overdue_at.pop(name, -math.inf)
+            if clean_s is not None:
+                overdue_at = now - clean_s + RESOLVED_IN_S if clean_s >= CLEAN_S else -math.inf
+            if now - held_at >= UNSEEN_S and (alert.state == "resolved" or (clean_s or 0) >= ended_s):
                 worked_at, held_at = now - ended_s, now
-            is_clean = alert.state == "resolved" or (clean_s >= CLEAN_S and len(alert.claim.all_parts) == 1)
+            is_quiet = now < overdue_at if clean_s is None else clean_s >= CLEAN_S
+            is_clean = alert.state == "resolved" or (is_quiet and len(alert.claim.all_parts) == 1)
             if is_in_maintenance:
                 self._held[name] = now, now
             elif is_clean and now - worked_at < RESOLVED_IN_S and now - held_at < UNSEEN_S:
                 self._held[name] = worked_at, now
             while self._held and now - self._held[oldest := next(iter(self._held))][1] >= UNSEEN_S:
                 del self._held[oldest]
+                self._overdue_at.pop(oldest, None)
+            if name in self._held:
+                self._overdue_at[name] = overdue_at
             return name in self._held
 
 

@@ -172,7 +172,7 @@ class RepairKeeper:
         ended_s = since_its_end_s(alert, self._wiring, works, ends, time.time())
         if ended_s < math.inf and alert.state != "resolved" and picture.stale and self._tracker.is_starting:
             return True  # until its first view says whether the link is clean
-        clean_s = 0 if picture.blind else picture.clean_s.get(alert.fired.switch, 0)
+        clean_s = None if picture.blind else picture.clean_s.get(alert.fired.switch, 0)
         is_held = self.holds.lasts(alert, is_in_maintenance, clean_s, time.monotonic(), ended_s)
         return is_held or bool(self.gnmi and self.gnmi.holds(alert, picture))
 

@@ -29,7 +29,7 @@ from hopsight.status.wording import listed
 HAND_OVER_S = 0.25  # chosen: between two groups of batches, so that the analyzers can seal each before it is given up
 MOST_EVENTS = 20_000  # chosen: more than an alert for each switch of a large fleet
 LENDING_S = 3.0  # derived: a prober borrows twice a second, and waits 2 s for the ledger after a refusal
-FRESH_S = 10.0  # derived: no alert gets its all-clear so soon after an event
+FRESH_S = 10.0  # derived: no alert gets its all-clear so soon after a claim
 
 log = structlog.get_logger()
 
@@ -41,7 +41,8 @@ class StandIn:
         self._apis, self._ledger, self._tracker = sorted(config.apis), ledger, tracker
         self._log = StandInLog(config.state_dir / node / "without-the-ledger")
         self._changes, self._changed_at, self._lent_at = 0, -math.inf, -math.inf
-        self._lending_since, self._taken_at = -math.inf, dict[str, float]()  # without a break; each switch's last event
+        self._lending_since, self._taken_at = -math.inf, dict[str, float]()  # without a break; each switch's last claim
+        self._most_read: int | None = None  # as in `Asked`, at the last loan
         self._known, self._works = KnownAlerts(), ledger.known_works
         self._handed = 0  # how many of the log's events this node has offered to the ledger
         self._lock, self._stopped = threading.RLock(), threading.Event()
@@ -89,10 +90,17 @@ class StandIn:
         return time.monotonic() < self._lent_at + LENDING_S
 
     def is_current(self, switch: str) -> bool:
-        """Whether the ledger cannot have ended that switch's unconfirmed alert, unknown to this node: its last event is
+        """Whether the ledger cannot have ended that switch's unconfirmed alert, unknown to this node: its last claim is
         fresh, or every api node has been without the ledger since it was."""
         fresh_until = self._taken_at.get(switch, -math.inf) + FRESH_S
         return (self._lending_since if self.is_lending else time.monotonic()) < fresh_until
+
+    @property
+    def has_read_the_most(self) -> bool:
+        """Whether no api node has the ledger, and none has read an event there that this one lacks. None can then have
+        ended an alert that is open here, whatever breaks there have been in the lending."""
+        with self._lock:
+            return self.is_lending and self._most_read is not None and self._most_read <= self._tracker.alerts.cursor
 
     def alerts(self) -> AlertState:
         """The alerts as any node last read them, followed by the unconfirmed events."""
@@ -140,7 +148,7 @@ class StandIn:
         with self._lock:
             if asked.last_batch:
                 self._lending_since = self._lending_since if self.is_lending else time.monotonic()
-                self._lent_at = time.monotonic()
+                self._lent_at, self._most_read = time.monotonic(), asked.most_read
             return Response(self._answer(asked, is_kept).model_dump_json())
 
     def _answer(self, asked: Asked, is_kept: bool) -> Answer:
@@ -158,6 +166,7 @@ class StandIn:
             latest=[*latest.values()],
             events=[event for event in events if event.seq > asked.seqs.get(event.switch, 0)],
             at=time.monotonic(),
+            read_to=read.cursor,
             confirmed=[event for name in asked.about if name in read.last for event in outline(read.last[name].events)],
             works=self._works.newer_than(asked.works_at),
             works_at=self._works.moment,
@@ -190,7 +199,8 @@ class StandIn:
             rivals_last = self._last(rival) if (rival := admission.rival_of(event)) else None
             is_barred = admission.is_barred(event, asked.is_rise, worked_on, rivals_last)
             is_taken = not is_barred and follows(event, self._last(event.switch))
-        if is_taken := is_taken and len(self._log.events) < MOST_EVENTS:
+        is_taken = is_taken and len(self._log.events) < MOST_EVENTS
+        if is_taken and event.state != "resolved":  # an all-clear may follow that at once
             self._taken_at[event.switch] = min(time.monotonic(), asked.sent_after or math.inf)
         return is_taken
 
