@@ -741,3 +741,31 @@ The new commit mends bugs, and was not meant to be faster.
 
 The medians of the p99 are equal, at 8.7 s. But the new code's worst page is later in each pair, and three pairs cannot tell whether that is chance. In one run `tor-190-0` was proved and never paged. The records were not kept, so that is not traced.
 In two of its runs the judge also counted about 5% fewer readings of sound switches, for a reason that is not known.
+
+## bfdb4e34, against ce5227de, simulated
+
+Seeds from 91300000, at a quarter of the usual number of runs. Both commits page the same number of faults in time, but for one more miss in `whisper`. The old one has three false alerts and the new one two of those ([BESIDE1](bugs/BESIDE1.md)). So few runs show only that nothing large has changed.
+
+```
+                                               runs  unended  clean  wrong  due  in time  late  never  p50 s  p99 s  healthy  sound  false  kprobe/s  kcopy/s  cpu s
+production/alone/calm old                         4        0      4      0   12  100.00%     0      0   0.58   2.11        0      0      0       145      454     40
+production/alone/calm new                         4        0      4      0   12  100.00%     0      0   0.58   2.11        0      0      0       146      455     39
+production/calm old                               4        0      2      0   63  100.00%     0      0   0.85   6.53        0      0      0       219     1159     72
+production/calm new                               4        0      2      0   63  100.00%     0      0   0.87   3.49        0      0      0       222     1185     74
+production/no-mirror_limit/no-decap_limit old     4        0      2      1   63   98.41%     0      1   0.86  never        0      0      0       221     1318     86
+production/no-mirror_limit/no-decap_limit new     4        0      2      1   63   98.41%     0      1   0.81  never        0      0      0       223     1331     87
+production old                                    8        0      2      2  122   98.36%     1      1   1.01  11.19        0      2      2       298     1253    117
+production new                                    8        0      2      1  122   98.36%     1      1   1.01  11.19        0      1      1       297     1245    117
+innocent old                                      6        0      5      0    0        -     0      0      -      -        0      0      0       181      422     39
+innocent new                                      6        0      5      0    0        -     0      0      -      -        0      0      0       176      412     37
+links old                                         2        0      0      1    8  100.00%     0      0   1.70   2.89        0      0      0       343     1198    102
+links new                                         2        0      0      1    8  100.00%     0      0   2.05   2.78        0      0      0       334     1129     99
+loud old                                          2        0      1      1   19  100.00%     0      0   0.59   2.15        0      1      1       304     1460    103
+loud new                                          2        0      1      1   19  100.00%     0      0   0.59   2.27        0      1      1       310     1507    105
+real-gear old                                     2        0      0      1   21   66.67%     2      5   1.72  never        0      0      0       175      765     78
+real-gear new                                     2        0      0      1   21   66.67%     2      5   2.51  never        0      0      0       166      729     75
+whisper old                                       2        0      1      1   24   91.67%     0      2  18.67  never        0      0      0       453     1927    110
+whisper new                                       2        0      1      1   24   87.50%     0      3  17.79  never        0      0      0       444     1871    112
+failures old                                      1        0      0      1    4  100.00%     0      0   0.42  16.42        0      0      0       228     1722    390
+failures new                                      1        0      0      0    4  100.00%     0      0   0.67  16.42        0      0      0       227     1716    380
+```

@@ -118,6 +118,8 @@ A whole run on `377678db`, on 21 cores, took 28.5 minutes: 5,852 passed, 77 fail
 | `test_leaving`, eleven cases | its stand-in for a node lacked a new attribute |
 | `test_work_and_size` | naming the small racks took work in proportion to the fleet, at every view |
 | `test_what_is_said` | the new rule for [REG4](bugs/REG4.md) was too wide |
-| one each in `test_distinct_pages` and `test_relay` | see the `PAGE` bugs from 30 on |
+| one each in `test_distinct_pages` and `test_relay` | two races in the product: [PAGE30](bugs/PAGE30.md) and [PAGE31](bugs/PAGE31.md) |
 
 One test failed once on overloaded cores, and was not traced: `test_after_a_loss::test_a_webhook_that_is_newer_than_the_backup_is_told_too`. By reading, it restores before both api nodes need have seen the alert. If so, the node that had not seen it owes the webhook an all-clear that it cannot know of, and the test is right to fail.
+
+Two tests of `test_without_the_ledger.py` missed their 10 s once, with five suites on six cores, and passed on cores of their own. That was not traced either.

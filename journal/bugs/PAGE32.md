@@ -1,6 +1,6 @@
 # PAGE32: After a break in the lending, an open unconfirmed alert is not paged until the outage ends
 
-- **State:** fixed
+- **State:** partly fixed
 - **Kind:** late or missed
 - **Test:** `tests/notify/test_edges_of_an_outage.py::test_after_a_break_in_the_lending_an_open_alert_is_paged`
 - **Found by:** an independent test of paging with and without a quorum
@@ -11,4 +11,6 @@
 
 **Fix.** Each api node tells a prober how far it has read the feed, and the prober passes the furthest on with its batch. A node that has read as far knows that nobody has ended an alert that is open in its memory. Allowing a longer break would only have moved the limit.
 
-**Cost.** Two optional fields in the stand-in's messages. While a prober or an api node of an earlier release takes part, the old rule holds. An alert that has ended by then is sent late, when the ledger is back. While an api node is down nothing is lent, so an old unconfirmed alert waits for that node or for the stores.
+**Cost.** Two optional fields in the stand-in's messages. While a prober or an api node of an earlier release takes part, the old rule holds. An alert that has ended by then is sent late, when the ledger is back.
+
+**What is left.** While an api node is down nothing is lent, so an old unconfirmed alert waits for that node or for the stores.

@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (121)
+## Open, or partly fixed (123)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -112,6 +112,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 | [ADMIT14](ADMIT14.md) | An api node that restarts in an outage stops all probing until the quorum is back | late or missed | `notify/test_after_an_outage.py` |
+| [BESIDE1](BESIDE1.md) | Beside other faults, a sound neighbour is now and then paged for a link | wrong answer | none yet |
 | [DECI15](DECI15.md) | A pause on a link between buildings is not named (partly fixed) | late or missed | `lab/sim/test_fabrics.py`, `repair/test_fabrics.py` |
 | [LEAF2](LEAF2.md) | Two sound leaves were paged once, beside a dead ToR and a lossy one | wrong answer | none yet |
 | [LEDG2](LEDG2.md) | Two clusters that list the same etcd become one ledger (partly fixed) | false statement | `api/test_two_clusters.py` |
@@ -119,6 +120,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [MANY1](MANY1.md) | Of a thousand switches that fail at once, half are never paged | late or missed | none yet |
 | [MOVE1](MOVE1.md) | Adding one rack leaves another, unchanged pod unwatched for 12 to 24 s (partly fixed) | late or missed | `lab/sim/test_moved_pods.py` |
 | [PAGE25](PAGE25.md) | A switch that comes back sound while the ledger is away is paged | wrong answer | `repair/gnmi/test_power.py` |
+| [PAGE32](PAGE32.md) | After a break in the lending, an open unconfirmed alert is not paged until the outage ends (partly fixed) | late or missed | `notify/test_edges_of_an_outage.py` |
 | [READ1](READ1.md) | Behind tightly policed mirrors, a leaf's loss gives false `last_hop_loss` notices | wrong answer | `lab/sim/test_still_wrong.py` |
 | [READ2](READ2.md) | A nearly dead ToR gives a false `ambiguous_loss` notice at the other ToR of its pod | wrong answer | `lab/sim/test_still_wrong.py` |
 | [REST3](REST3.md) | After a restore and a restart, a fault that came back pages no webhook, and reads as acknowledged (partly fixed) | late or missed | `api/test_found_after_a_restore.py` |
@@ -129,7 +131,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [TUN6](TUN6.md) | A ToR whose IPv6 tunnel has stopped can be paged for losing IPv6, and its alert can outlast a repair | wrong answer | none yet |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_still_wrong.py`, `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py`, `lab/sim/test_sound_gear.py` |
 
-## Fixed (1039)
+## Fixed (1044)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -198,6 +200,11 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [PAGE24](PAGE24.md) | A webhook that hangs is never reported as failing | late or missed | `notify/test_awkward_receivers.py` |
 | [PAGE26](PAGE26.md) | With gNMI straight from the switches, a switch that is off pages if eight others went off just before | wrong answer | `repair/gnmi/test_direct_readings.py` |
 | [PAGE27](PAGE27.md) | `notify.muted_notices` takes any word | other | `repair/test_warnings.py` |
+| [PAGE30](PAGE30.md) | An api node that has just started may page again under other routing labels | wrong answer | `notify/test_edges_of_an_outage.py` |
+| [PAGE31](PAGE31.md) | `status` does not name the relay through which the first post has arrived | other | `notify/test_edges_of_an_outage.py` |
+| [PAGE33](PAGE33.md) | An api node that loses the ledger pages a link that was mended in its maintenance | wrong answer | `notify/test_edges_of_an_outage.py` |
+| [PAGE34](PAGE34.md) | After an outage an ended alert pages again, from an api node that regains the ledger later | wrong answer | `notify/test_edges_of_an_outage.py` |
+| [PAGE35](PAGE35.md) | If the lone Alertmanager crashes in an outage, an alert that ended in it gets no all-clear | late or missed | `notify/test_edges_of_an_outage.py` |
 | [REST4](REST4.md) | One flipped bit in a maintenance record crashes every localizer | crash | `ledger/test_damaged_answers.py` |
 | [REST6](REST6.md) | Events overtake `ledger.went_back`, which the receiver then ignores | false statement | `notify/test_awkward_receivers.py` |
 | [REST7](REST7.md) | `Retry-After` begins again at each restart, even for a new URL | late or missed | `notify/test_awkward_receivers.py` |
