@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (123)
+## Open, or partly fixed (124)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -113,6 +113,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
 | [ADMIT14](ADMIT14.md) | An api node that restarts in an outage stops all probing until the quorum is back | late or missed | `notify/test_after_an_outage.py` |
 | [BESIDE1](BESIDE1.md) | Beside other faults, a sound neighbour is now and then paged for a link | wrong answer | none yet |
+| [CITED1](CITED1.md) | A probe that an alert lists can read `insufficient_evidence`, and a test of the console then fails | other | `api/web/test_night_shift.py` |
 | [DECI15](DECI15.md) | A pause on a link between buildings is not named (partly fixed) | late or missed | `lab/sim/test_fabrics.py`, `repair/test_fabrics.py` |
 | [LEAF2](LEAF2.md) | Two sound leaves were paged once, beside a dead ToR and a lossy one | wrong answer | none yet |
 | [LEDG2](LEDG2.md) | Two clusters that list the same etcd become one ledger (partly fixed) | false statement | `api/test_two_clusters.py` |
