@@ -14,3 +14,5 @@
 **Cost.** Two optional fields in the stand-in's messages. While a prober or an api node of an earlier release takes part, the old rule holds. An alert that has ended by then is sent late, when the ledger is back.
 
 **What is left.** While an api node is down nothing is lent, so an old unconfirmed alert waits for that node or for the stores.
+
+**A regression.** In a whole test run on `391dc5e9`, an api node that had been paused paged an ended alert again (`test_an_api_node_that_missed_the_end_of_one_outage_pages_nothing_of_it_in_the_next`). That test passed in the run before, and in two reruns. A loan that waits through the pause carries an old reading, and the node believed it: `test_one_loan_that_waited_through_a_pause_pages_no_old_alert` shows that. Loans must now have come for 2 s, which delays such a page by as much. That this caused the failure on real processes is likely, but not shown.

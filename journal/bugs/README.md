@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (124)
+## Open, or partly fixed (125)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -119,6 +119,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [LEDG2](LEDG2.md) | Two clusters that list the same etcd become one ledger (partly fixed) | false statement | `api/test_two_clusters.py` |
 | [LEDG9](LEDG9.md) | A cluster that is restored from another's backup owns that one's archive files (partly fixed) | lost data | `ledger/archive/test_shared_archive.py` |
 | [MANY1](MANY1.md) | Of a thousand switches that fail at once, half are never paged | late or missed | none yet |
+| [MON9](MON9.md) | The test of the monitoring rules can fail on the stores' metrics | other | `notify/test_monitoring.py` |
 | [MOVE1](MOVE1.md) | Adding one rack leaves another, unchanged pod unwatched for 12 to 24 s (partly fixed) | late or missed | `lab/sim/test_moved_pods.py` |
 | [PAGE25](PAGE25.md) | A switch that comes back sound while the ledger is away is paged | wrong answer | `repair/gnmi/test_power.py` |
 | [PAGE32](PAGE32.md) | After a break in the lending, an open unconfirmed alert is not paged until the outage ends (partly fixed) | late or missed | `notify/test_edges_of_an_outage.py` |

@@ -73,6 +73,14 @@ def test_after_a_break_in_the_lending_an_open_alert_is_paged(tmp_path, monkeypat
     assert len(nodes["a"].pages()) == pages
 
 
+def test_one_loan_that_waited_through_a_pause_pages_no_old_alert(tmp_path, monkeypatch):
+    node, began_at = standing.Node(tmp_path), time.monotonic()
+    assert node.ask(event=standing.event(1))
+    monkeypatch.setattr(time, "monotonic", lambda: began_at + 40)
+    node.ask(stamp="stamp", last_batch=(MAX_BATCH, 9, ""), most_read=0)
+    assert node.stand_in.is_lending and not node.pages()
+
+
 def test_an_alerts_end_is_no_sign_that_nobody_has_given_its_all_clear(tmp_path, monkeypatch):
     node, began_at = standing.Node(tmp_path), time.monotonic()
     assert node.ask(event=standing.event(1))

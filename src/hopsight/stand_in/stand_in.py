@@ -29,6 +29,7 @@ from hopsight.status.wording import listed
 HAND_OVER_S = 0.25  # chosen: between two groups of batches, so that the analyzers can seal each before it is given up
 MOST_EVENTS = 20_000  # chosen: more than an alert for each switch of a large fleet
 LENDING_S = 3.0  # derived: a prober borrows twice a second, and waits 2 s for the ledger after a refusal
+STEADY_S = 2.0  # chosen: of loans. The first ones may have waited through a pause, with old news
 FRESH_S = 10.0  # derived: no alert gets its all-clear so soon after a claim
 
 log = structlog.get_logger()
@@ -100,7 +101,8 @@ class StandIn:
         """Whether no api node has the ledger, and none has read an event there that this one lacks. None can then have
         ended an alert that is open here, whatever breaks there have been in the lending."""
         with self._lock:
-            return self.is_lending and self._most_read is not None and self._most_read <= self._tracker.alerts.cursor
+            is_steady = self.is_lending and self._lent_at - self._lending_since >= STEADY_S
+            return is_steady and self._most_read is not None and self._most_read <= self._tracker.alerts.cursor
 
     def alerts(self) -> AlertState:
         """The alerts as any node last read them, followed by the unconfirmed events."""
