@@ -72,6 +72,8 @@ def test_a_fault_pages_within_10_s_and_shows_in_prometheus_and_in_sql(tools, unt
         print(f"paged {next(r.seen_at for r in pager.requests if r.path == '/network') - onset:.2f} s after the onset")
 
         until(lambda: prometheus.values('sum(hopsight_open_alerts{state="firing"})') == [len(cluster.addresses)], 20)
+        # A cluster is ready with two stores. The third joins later, and each times its disk once it has served for 5 s.
+        until(lambda: len(prometheus.values("hopsight_store_fsync_seconds")) == len(cluster.addresses) * 3, 20)
         for metric in ("hopsight_node_up", "hopsight_store_up", "up"):
             assert prometheus.values(f"min({metric})") == [1], metric
         for counter in ("prober_probes_sent", "analyzer_copies_received", "localizer_losses"):
