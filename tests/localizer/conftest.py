@@ -204,8 +204,8 @@ class Bench:
     # What the two checks say
 
     def rows_near(self, switch: str, since: int = 0) -> np.ndarray:
-        logged, never = self.evidence.log.since(since), np.full(self.site.nodes, -np.inf)
-        return [*samples_near(self.evidence.known, self.number[switch], logged, never)][-1]
+        log, never = self.evidence.log, np.full(self.site.nodes, -np.inf)
+        return [*samples_near(self.evidence.known, self.number[switch], log, since, never)][-1]
 
     def verdict(self, switch: str, is_congestion: bool = False, since: int = 0) -> Proof | Wait:
         """The check's verdict on the switch's fault that fits best."""

@@ -44,7 +44,8 @@ def test_a_flood_of_losses_is_weighed_by_a_sample_that_stands_for_them_all(new_b
     overrun(bench)
     bench.probe(bench.loopbacks(), seconds=4, rate=200_000)
     never = np.full(bench.evidence.site.nodes, -np.inf)
-    first, last = samples_near(bench.evidence.known, bench.number[SPINE], logged := bench.evidence.log.since(0), never)
+    logged = bench.evidence.log.since(0)
+    first, last = samples_near(bench.evidence.known, bench.number[SPINE], bench.evidence.log, 0, never)
     assert len(first) < 2 * FIRST_ROWS < len(last) < MOST_ROWS < len(logged) / 2
     assert 0.8 < first["loss"]["probes"].sum() / last["loss"]["probes"].sum() < 1.25
 

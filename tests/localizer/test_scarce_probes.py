@@ -32,7 +32,7 @@ def test_what_an_overrun_policer_cut_is_not_weighed_but_a_faults_losses_beside_i
     bench.drop(LEAF, 0.005)
     overrun(bench)
     evidence, leaf = bench.evidence, bench.number[LEAF]
-    *_, rows = samples_near(evidence.known, leaf, evidence.log.since(0), evidence.policers.dropping_at[LOOPBACKS])
+    *_, rows = samples_near(evidence.known, leaf, evidence.log, 0, evidence.policers.dropping_at[LOOPBACKS])
     last_seen = rows["path"]["node"][np.arange(len(rows)), rows["seen_at"]]
     assert len(rows) > 10 and (last_seen == leaf).mean() > 0.9
     assert len(bench.rows_near(LEAF)) > 1.5 * len(rows)

@@ -6,7 +6,8 @@ import pytest
 from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.evidence.places import BY_ALL
 from hopsight.localizer.inference.candidates import best_weighing
-from hopsight.localizer.inference.experiment.table import ONE_WAY, table_of
+from hopsight.localizer.inference.experiment.counting import ONE_WAY
+from hopsight.localizer.inference.experiment.table import table_of
 from hopsight.topology.graph import ACROSS, DOWN, NONE
 
 

@@ -26,10 +26,12 @@ from hopsight.cluster.translation import segments_in
 from hopsight.ledger.differences import columns_of, fabric_from
 from hopsight.localizer.cells.true_paths import TruePaths
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import FAULT
+from hopsight.localizer.evidence.known import FAULT, new_fault
 from hopsight.localizer.evidence.losses import ROW
 from hopsight.localizer.evidence.merging import Merger
-from hopsight.localizer.inference import controls, echoes, neighbours, uncopied, vouched
+from hopsight.localizer.inference import controls, echoes, listing, neighbours, uncopied, vouched
+from hopsight.localizer.inference.experiment import rate
+from hopsight.localizer.inference.experiment.findings import Findings
 from hopsight.localizer.inference.fit import probed_by, size_of
 from hopsight.localizer.inference.shadows import sightings
 from hopsight.localizer.inference.shadows.causes import CAUSE
@@ -190,6 +192,7 @@ def warm_up_localizer() -> None:
     probed_by(watch.evidence.places, fault := np.zeros(1, FAULT)[0])
     size_of.py_func(losses[0], fault["pattern"])
     warm_up_controls(watch.evidence)
+    warm_up_findings(watch.evidence)
     watch.surveyor.traffic.add(nics, nics, 0.0)
     watch.evidence.flows.is_black_hole(watch.evidence.known.faults[TOR], False, 1.0)
     watch.dispatcher.orders([], 1.0)
@@ -202,6 +205,7 @@ def warm_up_localizer() -> None:
 def warm_up_localizers_end() -> None:
     """Compiles the loops that `warm_up_localizer` reaches last, so that it finds them in the cache."""
     watch = Watch(rehearsal_site(), 0.0)
+    warm_up_findings(watch.evidence)
     warm_up_controls(watch.evidence)
     warm_up_sightings(watch)
     watch.surveyor.report([], [], {}, Avoided(), 1.0)
@@ -216,6 +220,11 @@ def warm_up_sightings(watch: Watch) -> None:
     watch.trials.sighted.review(1.0)
     sightings.warm_up()
     vouched.could_lose(watch.evidence.places, np.zeros(0, CAUSE), np.zeros(0, ROW))
+
+
+def warm_up_findings(evidence: Evidence) -> None:
+    Findings(evidence, new_fault(TOR, place=evidence.places.first[TOR]), 1.0)
+    rate.warm_up()
 
 
 def warm_up_controls(evidence: Evidence) -> None:
@@ -233,6 +242,7 @@ def warm_up_controls(evidence: Evidence) -> None:
     neighbours.policed_apart(evidence.known, 0, np.zeros(evidence.site.nodes, bool), rows[:0], 0.0)
     neighbours.beside_far_end(evidence.site.graph, evidence.links.table, fault, 0, rows[:0], 0.0, 0.0)
     neighbours.could_lose(evidence.places, fault, rows[:0])
+    listing.ends_of(rows[:0])
     uncopied.sort_out(evidence.known, fault, rows[:0])
     evidence.links.troubled = np.zeros(1, np.int64)
     evidence.review(1.0)

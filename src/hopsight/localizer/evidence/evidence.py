@@ -13,6 +13,7 @@ from hopsight.localizer.evidence.flows import Flows
 from hopsight.localizer.evidence.full_size import FullSizeLosses
 from hopsight.localizer.evidence.gaps import Gaps
 from hopsight.localizer.evidence.history import History
+from hopsight.localizer.evidence.index import PlacedLog
 from hopsight.localizer.evidence.known import ANY, Known, explain
 from hopsight.localizer.evidence.link_counts import State, worst_link
 from hopsight.localizer.evidence.links import Links
@@ -56,7 +57,8 @@ ROWS_KEPT = 1 << 15
 
 class Evidence:
     def __init__(self, site: Site, now: float) -> None:
-        self.site, self.places, self.log = site, build_places(site), LossLog(ROWS_KEPT)
+        self.site, self.places = site, build_places(site)
+        self.log = PlacedLog(ROWS_KEPT, self.places)
         self.baselines, self.mirrors = Baselines(site, now), Mirrors(site)
         self.links = Links(site, self.baselines.multipath, self.places, self.mirrors.shares, now)
         self.policers = Policers(site, self.baselines, self.mirrors, self.places, now)
@@ -68,7 +70,7 @@ class Evidence:
         self.passages = Passages(self.known)
         # Marked probes for silent hosts that were last seen just above their ToR. They are not weighed, only listed.
         self.short_of_tor = LossLog(ROWS_KEPT // 32)
-        self.unweighed = LossLog(ROWS_KEPT // 32)  # marked losses that may lie far beyond their last copies
+        self.unweighed = PlacedLog(ROWS_KEPT // 32, self.places)  # marked losses perhaps far beyond their last copies
         self.news = np.zeros(site.nodes)  # the logged losses that each node may have had, since it was last cleared
         self._background = np.zeros(2)  # unmarked losses that no known fault explains, and their probes' crossings
         self.can_loop = self.known.can_loop

@@ -5,11 +5,13 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import DEAD_FLOW, PINNED, UNMARKED
+from hopsight.localizer.evidence.index import IndexedLog
 from hopsight.localizer.evidence.known import Known, acts_at, changed, known_rate, unnamed_rate
 from hopsight.localizer.evidence.link_counts import State, worst_link
-from hopsight.localizer.evidence.losses import EATEN, HOST, SHORT_ROW, LossLog, near_hops, shortened, take, weight_of
+from hopsight.localizer.evidence.losses import EATEN, HOST, SHORT_ROW, near_hops, shortened, take, weight_of
 from hopsight.localizer.evidence.places import LEAVING
 from hopsight.localizer.tuning import (
     ACTIVE_S,
@@ -60,18 +62,17 @@ class _Tally:
 
 class Flows:
     def __init__(self, known: Known) -> None:
-        self._known, self._log, self._tallies = known, LossLog(ROWS_KEPT, SHORT_ROW), dict[int, _Tally]()
+        self._known, self._tallies = known, dict[int, _Tally]()
+        self._log = IndexedLog(ROWS_KEPT, SHORT_ROW, len(known.faults), _nodes_of)
 
     def add(self, rows: np.ndarray) -> None:
         self._log.add(shortened(rows, rows["loss"]["flags"] & UNMARKED > 0))
 
     def lost_through(self, node: int, since: float) -> np.ndarray:
         """The lost unmarked probes whose path crosses that switch, and that no other switch's known fault explains."""
-        rows = self._log.after(since)
-        nodes = rows["path"]["node"]
-        is_on_path = (nodes != NONE) & (np.arange(nodes.shape[1]) < rows["hops"][:, None])
-        is_faulty = (self._known.faults["rate"][nodes] > 0) & (nodes != node)
-        return take(rows, (is_on_path & (nodes == node)).any(axis=1) & ~(is_on_path & is_faulty).any(axis=1))
+        nodes = _nodes_of(rows := self._log.having([node], since))
+        is_faulty = (self._known.faults["rate"][nodes] > 0) & (nodes != node) & (nodes != NONE)
+        return take(rows, ~is_faulty.any(axis=1))
 
     def count_afresh(self, node: int, now: float) -> None:
         """Starts a new tally for a fault that has just become known."""
@@ -116,8 +117,8 @@ class Flows:
         """Whether the fault kills its flows again. Unless it takes whole runs, flows that all die on one link may be
         dying at its far end; and so may those runs, if that is a black hole. It goes `by_flows` if it takes routed runs
         whole and loopbacks one by one, as no outage does."""
-        rows, rate = self._log.since(0), float(fault["rate"])
         tally = self._tallies.setdefault(int(fault["node"]), _Tally(now - SILENT_S, now + ACTIVE_S))
+        rows, rate = self._log.having([fault["node"]], tally.until), float(fault["rate"])
         fault = changed(fault, sort=fault["sort"] & ~PINNED)  # the trial may have sent only loopbacks
         until = max(tally.until, now - HINDSIGHT_S * (rate < LOUD))
         holes = np.array([node for node, theirs in self._tallies.items() if theirs.is_black_hole], np.int64)
@@ -149,11 +150,18 @@ class Flows:
         if len(links) and not tally.halved and not tally.is_black_hole:  # it may be one, so more repeats are sought
             tally.asks_until = max(tally.asks_until, now + ACTIVE_S)
         far_ends = self._known.places.graph.peer[[link for link in tally.links if link != NONE]]
-        is_located = len(far_ends) > 1 or (by_runs and not np.isin(far_ends, holes).any()) or fault["port"] != NONE
+        is_at_hole = are_among(far_ends, holes).any()
+        is_located = len(far_ends) > 1 or (by_runs and not is_at_hole) or fault["port"] != NONE
         may_be = is_located and (tally.is_black_hole or tally.is_so_lately or _is_beyond_chance(tally))
         tally.is_black_hole = bool(may_be and _kills_flows(tally, rate, by_runs, by_flows))
         tally.is_so_lately = bool(may_be and rate < LOUD and _kills_flows_lately(tally))
         return (tally.is_black_hole or tally.is_so_lately) and not self.has_stopped_killing(int(fault["node"]))
+
+
+def _nodes_of(rows: np.ndarray) -> np.ndarray:
+    """The nodes on each row's path, and NONE beyond its end."""
+    nodes = rows["path"]["node"]
+    return np.where(np.arange(nodes.shape[1]) < rows["hops"][:, None], nodes, NONE)
 
 
 def _is_beyond_chance(tally: _Tally) -> bool:

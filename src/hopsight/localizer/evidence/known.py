@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from hopsight.base.bundles import Bundle
-from hopsight.base.jit import hot, inner
+from hopsight.base.jit import hot, inner, kernel
 from hopsight.cluster.messages import PINNED, SORTS
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.links import Links
@@ -96,8 +96,8 @@ def on_whole(places: Places, fault: np.void, **fields: Any) -> np.void:
 
 def cells_hit(places: Places, fault: np.void, routed: bool = True, pinned: bool = True) -> np.ndarray:
     """For each cell: whether the fault takes such probes, and they are of those kinds."""
-    cells = range(places.total.shape[1])
-    return np.array([(pinned if cell & PINNED else routed) and bool(is_hit.py_func(fault, cell)) for cell in cells])
+    is_so = are_hit(fault, places.total.shape[1])
+    return np.asarray(is_so if routed and pinned else is_so & np.where(np.arange(len(is_so)) & PINNED, pinned, routed))
 
 
 def link_stage(fault: np.void) -> int:
@@ -109,6 +109,15 @@ def link_stage(fault: np.void) -> int:
 def is_hit(fault, cell):
     sort = cell % SORTS + UNPINNED * (cell & PINNED == 0)
     return not ANY != fault["traffic"] != cell // SORTS and sort & fault["sort"] == fault["sort"]
+
+
+@kernel
+def are_hit(fault, cells):
+    """`is_hit`, for each of so many cells."""
+    is_so = np.empty(cells, np.bool_)
+    for cell in range(cells):
+        is_so[cell] = is_hit(fault, cell)
+    return is_so
 
 
 @inner

@@ -8,9 +8,10 @@ import numpy as np
 
 from hopsight.base.jit import hot, inner, kernel, signed
 from hopsight.cluster.messages import DUE, FOR_LARGE, LARGE, MISSED, PINNED, TALLIES, VOUCHED
+from hopsight.localizer.evidence.index import IndexedLog
 from hopsight.localizer.evidence.known import Known
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.evidence.losses import EATEN, SHOWN, LossLog
+from hopsight.localizer.evidence.losses import EATEN, SHOWN
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import ENTERING
 from hopsight.localizer.tuning import PRIOR_COUNT
@@ -43,8 +44,8 @@ PASSAGE = np.dtype(
 
 class Passages:
     def __init__(self, known: Known) -> None:
-        self._known, self._log = known, LossLog(ROWS_KEPT, PASSAGE)
-        self._nodes = LossLog(ROWS_KEPT, PASSAGE["node"])  # that column by itself, which is far quicker to search
+        self._known = known
+        self._log = IndexedLog(ROWS_KEPT, PASSAGE, len(known.faults), lambda rows: rows["node"][:, None])
         # By node and size, the share of the latest copies that came. A mirror that has not been measured is taken to
         # work. `Mirrors.shares` would not do: after a gap it reads dark until as many copies have come as were missed.
         self._copied = (known.missing[..., ANY_COPY] < 1).astype(float)
@@ -53,13 +54,11 @@ class Passages:
     def add(self, crossings: np.ndarray, tallies: np.ndarray, sent_by: float, now: float) -> None:
         _note_copies(tallies, self._copied, self._weights)
         known = self._known
-        self._log.add(rows := _of_tried(known.places, known.links, known.faults, self._copied, crossings, sent_by, now))
-        self._nodes.add(rows["node"].copy())
+        self._log.add(_of_tried(known.places, known.links, known.faults, self._copied, crossings, sent_by, now))
 
     def of(self, node: int, since: float) -> np.ndarray:
         """The rows for probes that crossed that switch and were sent since then."""
-        rows = self._log.after(since)
-        rows = rows.take(np.flatnonzero(self._nodes.since(self._log.end - len(rows)) == int(node)))
+        rows = self._log.having([node], since)
         return rows.compress(rows["sent_by"] >= since)
 
     @property

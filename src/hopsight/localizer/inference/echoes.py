@@ -91,12 +91,14 @@ def may_be_echoes(egress, partner, shares, measured_at, suspect, rows, logged):
     `located.py`, which can tell them apart."""
     own = np.array([_own_key(row) for row in rows])
     keys, excess = np.sort(own), np.zeros(len(rows))
-    for row in logged:
-        loss = row["loss"]
-        if row["at"] < rows[0]["at"]:
+    is_last = np.zeros(len(shares) + 1, np.bool_)  # for each node, and then NONE: it made one of their last copies
+    for row in rows:
+        is_last[row["path"][row["seen_at"]]["node"]] = True
+    for row in logged[np.searchsorted(logged["at"], rows[0]["at"]) :]:
+        loss, last = row["loss"], row["path"][row["seen_at"]]
+        if not (is_last[last["node"]] or is_last[row["path"][row["seen_at"] - 1]["node"]]):
             continue
         _add(keys, excess, _own_key(row), loss["probes"] / loss["together"])
-        last = row["path"][row["seen_at"]]
         is_at_its_hosts = last["node"] == suspect and last["weights"][HOST] > 0.5
         if loss["last"] >= 0 and loss["limit"] == 2 * loss["hops"] and not is_at_its_hosts:
             _take_off_echoes(egress, partner, shares, measured_at, row, keys, excess)

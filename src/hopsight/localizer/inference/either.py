@@ -69,7 +69,7 @@ def like_a_queue(evidence: Evidence, fault: np.void, rows: np.ndarray, now: floa
         return None
     if fault["pattern"] == OUTAGE:
         return causes.FULL_QUEUE
-    logged = evidence.log.after(now - 2 * ACTIVE_S)
+    logged = evidence.log.near(fault["node"], now - 2 * ACTIVE_S)
     is_capable = (logged["loss"]["nic"] < 0) | (logged["seen_at"] <= logged["loss"]["outward_hops"])
     of_replies = (rows["loss"]["nic"] >= 0).all() and (rows["seen_at"] > rows["loss"]["outward_hops"]).all()
     are_spared = of_replies and np.count_nonzero(could_lose(evidence.places, fault, logged) & is_capable) < 2

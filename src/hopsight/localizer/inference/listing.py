@@ -2,9 +2,10 @@
 
 import numpy as np
 
+from hopsight.base.jit import kernel
 from hopsight.cluster.messages import CORRUPTED, TAIL, UNMARKED
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.losses import EATEN, SHOWN
+from hopsight.localizer.evidence.losses import SHOWN, weight_of
 from hopsight.localizer.evidence.other_ways import may_be_partners
 from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.look_alikes import may_be_hosts
@@ -80,24 +81,30 @@ def _by_far_end(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     loss: of all that have lately vanished beside the far end, the share that were on its other links. That speaks for a
     fault of its own, which is yet to be proved. One that has been proved may be wider than its proof, so it counts by
     its rate, wherever it is."""
-    node, ends = weighing.fault["node"], _ends_of(weighing.rows)
-    lately = evidence.log.after(weighing.rows["at"].max() - ACTIVE_S)
-    others = _ends_of(lately)[(lately["loss"]["flags"] & UNMARKED == 0) & (lately["explained"] < BACKGROUND)]
+    node, ends = weighing.fault["node"], ends_of(weighing.rows)
+    far_ends = np.where(ends[:, 0] == node, ends[:, 1], ends[:, 0])
+    their_places = evidence.places.first[[*{*far_ends.tolist()} - {NONE}]]
+    lately = evidence.log.having(their_places, weighing.rows["at"].max() - ACTIVE_S)
+    others = ends_of(lately)[(lately["loss"]["flags"] & UNMARKED == 0) & (lately["explained"] < BACKGROUND)]
     others = others[(others != NONE).all(axis=1)]
     beside, elsewhere = (
         np.bincount(some.ravel(), minlength=evidence.site.nodes)
         for some in (others, others[(others != node).all(axis=1)])
     )
-    far_ends = np.where(ends[:, 0] == node, ends[:, 1], ends[:, 0])
     proved = evidence.known.faults["rate"]
     shares = np.maximum(elsewhere / (beside + 1), proved / (proved + weighing.fault["rate"]))
     return np.asarray(shares[far_ends] * (ends != NONE).all(axis=1))
 
 
-def _ends_of(rows: np.ndarray) -> np.ndarray:
+@kernel
+def ends_of(rows):
     """The hop of each one's last copy and the next; NONE for one that can hardly have lost it."""
-    hops = rows["path"][np.arange(len(rows))[:, None], rows["seen_at"][:, None] + np.arange(2)]
-    return np.where(hops["weights"][..., [SHOWN, EATEN]].max(axis=2) > 0.5, hops["node"], NONE)
+    ends = np.empty((len(rows), 2), np.int64)
+    for number, row in enumerate(rows):
+        for step in range(2):
+            hop = row["path"][row["seen_at"] + step]
+            ends[number, step] = hop["node"] if weight_of(hop) > 0.5 else NONE
+    return ends
 
 
 def _spread_in_time(best: np.ndarray, moments: np.ndarray, doubts: np.ndarray) -> np.ndarray:

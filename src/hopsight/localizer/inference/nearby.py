@@ -10,10 +10,11 @@ import numpy as np
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import CORRUPTED, SCATTERED
 from hopsight.localizer.budget import between, crowding_of
+from hopsight.localizer.evidence.index import LAYER_WEIGHT, PlacedLog, widest
 from hopsight.localizer.evidence.known import Known, known_rate
 from hopsight.localizer.evidence.link_counts import State, may_be_shut_out, worst_link
-from hopsight.localizer.evidence.losses import NEAR_HOPS, heaviest, layer_ahead, near_hops, place_at, take, weight_of
-from hopsight.localizer.evidence.places import BY_LAYER, ENTERING, LEAVING
+from hopsight.localizer.evidence.losses import NEAR_HOPS, heaviest, near_hops, take, weight_of
+from hopsight.localizer.evidence.places import LEAVING
 from hopsight.localizer.inference.work import FIRST_ROWS, MOST_ROWS
 from hopsight.localizer.tuning import (
     BACKGROUND,
@@ -28,20 +29,22 @@ from hopsight.localizer.tuning import (
 from hopsight.topology.graph import NONE, width
 
 FEWER_OF_A_KIND = 20, 10, 5, 2, 1
-LAYER_WEIGHT = 0.25  # chosen: from this weight at a hop, its whole layer's losses bear on the switch
 LEAST_RIVAL_SHARE = 0.25  # chosen: a far rival that could have had fewer of a switch's losses cannot clear it
 
 
-def samples_near(known: Known, node: int, logged: np.ndarray, overrun_at: np.ndarray) -> Iterator[np.ndarray]:
-    """Samples of the losses that bear on this switch. Each has at most ENOUGH losses of each kind from each switch,
-    which then stand for several.
+def samples_near(
+    known: Known, node: int, log: PlacedLog, first_row: int, overrun_at: np.ndarray
+) -> Iterator[np.ndarray]:
+    """Samples of the losses that bear on this switch, from that row on. Each has at most ENOUGH losses of each kind
+    from each switch, which then stand for several.
 
     Where mirrors miss copies, every loss in the fabric may be anybody's. A small sample then comes first, which is
     enough to see that they are others'. It is too lumpy to rule those out, so a proof must rest on the last.
     `overrun_at` is when each node's policer of IP-in-IP last was.
     """
-    crowding = crowding_of(len(known.faults))
-    picked, kinds, is_beside = _pick(known, node, logged, overrun_at, crowding)
+    crowding, logged, places = crowding_of(len(known.faults)), log.since(first_row), known.places
+    rivals = _rival_places(places, node, logged, log.find([places.first[node]], first_row), crowding)
+    picked, kinds, is_beside = _pick(known, node, logged, log.find(rivals, first_row), overrun_at, crowding)
     # In a large fleet dozens of switches bear on one, and a few losses of each kind must do for those.
     most = np.where(kinds & 2, ENOUGH, round(between(ENOUGH, 2, crowding)))
     sample = _sample(picked, kinds, most)
@@ -69,20 +72,6 @@ def may_be_at(row, node):
 
 
 @inner
-def _widest(places, row, at):
-    """The places that hold all the others at that hop."""
-    hop = row["path"][at]
-    if heaviest(hop) < STRAY_SHAPE:
-        return signed(NONE), signed(NONE), signed(NONE)
-    if hop["node"] == NONE:
-        return signed(layer_ahead(places, row["path"][at - 1])), signed(NONE), signed(NONE)
-    if weight_of(hop) < LAYER_WEIGHT:
-        return signed(places.first[hop["node"]]), signed(NONE), signed(NONE)
-    layers = place_at(places, hop, BY_LAYER + ENTERING), place_at(places, hop, BY_LAYER + LEAVING)
-    return signed(places.first[hop["node"]]), signed(layers[0]), signed(layers[1])
-
-
-@inner
 def _may_have_gone_to_dead(known, row):
     """A whole run, whose next hop no copy showed and may be one that is known to drop nearly all. Such runs would
     outnumber the switch's own losses, and set the pattern that those are read by."""
@@ -95,11 +84,11 @@ def _may_have_gone_to_dead(known, row):
 
 
 @kernel
-def _rival_places(places, node, rows, crowding):
+def _rival_places(places, node, rows, numbers, crowding):
     """The places that could have had the node's losses. A loss at the end of a run could be any switch's on its way
     home, and in a large fleet those have hundreds of others. So a place that is two or more hops from the last copy
     counts only if some of the node's losses could have got as far: the more `crowding`, the more of them."""
-    own = [number for number in range(len(rows)) if may_be_at(rows[number], node)]
+    own = [number for number in numbers if may_be_at(rows[number], node)]
     reach, total, near = np.zeros((NEAR_HOPS, 2)), 0.0, {signed(NONE)}  # `reach`: to a hop; to a layer there
     for turn in range(2):
         least = total * LEAST_RIVAL_SHARE * crowding
@@ -107,7 +96,7 @@ def _rival_places(places, node, rows, crowding):
             row = rows[number]
             total += row["loss"]["events"] * (not turn)
             for at in near_hops(row):
-                hops, (place, entering, leaving) = at - row["seen_at"], _widest(places, row, at)
+                hops, (place, entering, leaving) = at - row["seen_at"], widest(places, row, at)
                 if not turn:
                     reach[hops, 0] += row["loss"]["events"] * (heaviest(row["path"][at]) >= STRAY_SHAPE)
                     reach[hops, 1] += row["loss"]["events"] * (weight_of(row["path"][at]) >= LAYER_WEIGHT)
@@ -119,7 +108,7 @@ def _rival_places(places, node, rows, crowding):
                     near.update((entering, leaving))
     near.add(signed(places.first[node]) if own else signed(NONE))
     near.discard(NONE)
-    return near
+    return np.array(list(near))
 
 
 @inner
@@ -135,17 +124,15 @@ def _may_be_policed(row, overrun_at):
 
 
 @kernel
-def _pick(known, node, rows, overrun_at, crowding):
-    places, numbers, kinds, is_beside = known.places, [0][:0], [0][:0], [0][:0]
-    near = _rival_places(places, node, rows, crowding)
+def _pick(known, node, rows, near, overrun_at, crowding):
+    """Of the rows that are `near`: those that are evidence, each one's kind, and whether it is beside the node."""
+    numbers, kinds, is_beside = [0][:0], [0][:0], [0][:0]
     # A large fleet has many known faults at once. Their losses support no rival, and would be most of the work.
     most_known = LOUD ** (1 - crowding) * (WIDE_MARGIN * BACKGROUND) ** crowding
-    for number, row in enumerate(rows):
-        is_wanted, last, loss = False, row["path"][row["seen_at"]], row["loss"]
-        for at in near_hops(row):
-            for place in _widest(places, row, at):
-                is_wanted |= place in near
-        if not is_wanted or known_rate(known, row, node) > (LOUD if may_be_at(row, node) else most_known):
+    for number in near:
+        row = rows[number]
+        last, loss = row["path"][row["seen_at"]], row["loss"]
+        if known_rate(known, row, node) > (LOUD if may_be_at(row, node) else most_known):
             continue
         if (last["node"] == node and _may_have_gone_to_dead(known, row)) or _may_be_policed(row, overrun_at):
             continue

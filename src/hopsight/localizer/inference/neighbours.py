@@ -248,7 +248,10 @@ def _lost_apart(known, accused, numbers, logged, now):
     way and cell. It leaves out what the accused, a host or a third switch's known fault may have lost."""
     lost = np.zeros((numbers.max() + 1, 2, 2, WAYS, known.places.total.shape[1], 2))
     for row in logged:
-        is_elsewhere = row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"] != NONE
+        last, ahead = row["path"][row["seen_at"]]["node"], row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]["node"]
+        if ahead == NONE or numbers[last] == numbers[ahead] == NONE:
+            continue
+        is_elsewhere = True
         for at in near_hops(row):
             hop = row["path"][at]
             is_elsewhere &= hop["weights"][HOST] < 0.5 and (hop["node"] != accused or weight_of(hop) < NEGLIGIBLE)

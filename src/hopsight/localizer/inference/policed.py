@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from hopsight.base.jit import kernel
 from hopsight.cluster.messages import CORRUPTED, PINNED, SCATTERED, TAIL
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
@@ -23,9 +24,16 @@ def fits_a_policer(losses: np.ndarray) -> np.ndarray:
 
 def may_be_policers(evidence: Evidence, rows: np.ndarray) -> np.ndarray:
     """For each row: whether a known policer may have taken it, at its last copy's switch or at the next."""
-    hops = np.minimum(rows["seen_at"][:, None] + (0, 1), rows["hops"][:, None] - 1)
-    limits = evidence.policers.limits[LOOPBACKS, np.take_along_axis(rows["path"]["node"], hops, axis=1)]
-    return fits_a_policer(rows["loss"]) & np.isfinite(limits).any(axis=1)
+    return np.asarray(fits_a_policer(rows["loss"]) & _are_at_policers(evidence.policers.limits[LOOPBACKS], rows))
+
+
+@kernel
+def _are_at_policers(limits, rows):
+    is_so = np.zeros(len(rows), np.bool_)
+    for number, row in enumerate(rows):
+        for at in range(row["seen_at"], row["seen_at"] + 2):
+            is_so[number] |= np.isfinite(limits[row["path"][min(at, row["hops"] - 1)]["node"]])
+    return is_so
 
 
 def may_be_policed_further_on(evidence: Evidence, rows: np.ndarray) -> np.ndarray:

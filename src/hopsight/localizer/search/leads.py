@@ -85,7 +85,7 @@ def _port_to_only_prober(weighing: Weighing) -> int:
     """The port to the one prober whose probes alone the fault takes, or NONE. No fault is fitted to such a link."""
     rows, hops = take(weighing.rows, weighing.shares > 0.5), weighing.hops[weighing.shares > 0.5]
     ports = hops_at(rows, hops)["ports"]
-    ports = np.select([hops == 1, hops == rows["hops"] - 2], [ports[:, ENTERING], ports[:, LEAVING]], NONE)
+    ports = np.where(hops == 1, ports[:, ENTERING], np.where(hops == rows["hops"] - 2, ports[:, LEAVING], NONE))
     counts = np.bincount(ports + 1, minlength=1)
     return int(counts.argmax()) - 1 if counts.max() >= max(SURE * len(rows), LEAST_EVENTS) else NONE
 
@@ -136,7 +136,8 @@ def _is_placed_at(fault: np.void, rows: np.ndarray) -> np.ndarray:
 def _keeps_to_one_neighbour(evidence: Evidence, fault: np.void, now: float) -> bool:
     """Whether all that a wide fault could lately have lost lies on the link to one neighbour, though its
     other links were being probed in the same moments."""
-    rows, step, stage = evidence.log.after(now - ACTIVE_S), int(fault["mode"] == EATEN), shared_stage(fault)
+    step, stage = int(fault["mode"] == EATEN), shared_stage(fault)
+    rows = evidence.log.near(fault["node"], now - ACTIVE_S)
     rows = take(rows, could_lose(evidence.places, fault, rows) & _is_placed_at(fault, rows))
     ports = np.unique(rows["path"]["ports"][np.arange(len(rows)), rows["seen_at"] + step, stage])
     if len(ports) != 1 or ports[0] == NONE or evidence.site.graph.far_port[ports[0]] == NONE:
@@ -173,7 +174,7 @@ def _is_elsewhere(evidence: Evidence, trial: Trial, followed: Followed, weighing
     is_like_gear = pattern == QUEUE or (pattern == OUTAGE and by_policer > LARGE_SHARE * weighing.shares.sum())
     if weighing.margin >= RIVAL_ODDS and not is_like_gear:
         return False
-    fault, logged = followed.fault, evidence.log.since(trial.first_row)
+    fault, logged = followed.fault, evidence.log.near(followed.fault["node"], first=trial.first_row)
     is_own = _may_be_own(evidence, followed, weighing.fault, logged)
     lost = float(logged["loss"]["probes" if fault["pattern"] == RANDOM else "events"] @ is_own)
     return bool(lost <= min(SMALL_SHARE * weighing.fault["events"], sought / 2 * probed_by(evidence.places, fault)))
@@ -226,7 +227,7 @@ def has_losses_unlike_a_queues(evidence: Evidence, followed: Followed, worked_on
     fault, (probed, since) = followed.fault, followed.spell.probed
     if fault["pattern"] == QUEUE or followed.is_going_on:
         return False
-    rows = evidence.log.after(since)
+    rows = evidence.log.near(fault["node"], since)
     losses = rows["loss"]
     is_plain = (losses["arrived"] > RUN / 2) & (losses["flags"] & (HELD | SLOW_HOST) == 0)
     is_plain &= last_hops(rows)["weights"][:, HOST] < 0.5

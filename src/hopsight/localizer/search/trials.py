@@ -326,9 +326,10 @@ class Trials(dict[int, Trial]):
     def _weigh(self, trial: Trial, now: float, work: np.ndarray) -> None:
         evidence, node = self._evidence, trial.node
         trial.weighed, trial.weighed_at, trial.wait = evidence.news[node], now, Wait.losses
-        work -= PER_WEIGHING + PER_LOGGED * len(logged := evidence.log.since(trial.first_row))
+        work -= PER_WEIGHING + PER_LOGGED * len(evidence.log.since(trial.first_row))
         self.following.review_work(trial)
-        for rows in samples_near(evidence.known, node, logged, evidence.policers.dropping_at[LOOPBACKS]):
+        overrun_at = evidence.policers.dropping_at[LOOPBACKS]
+        for rows in samples_near(evidence.known, node, evidence.log, trial.first_row, overrun_at):
             rows = self.following.rows_to_weigh(trial, rows)
             weighing = weigh_as_dead(evidence, node, rows, work) or weigh_as_worse_leaf(evidence, node, rows, work)
             if trial.fault is None:

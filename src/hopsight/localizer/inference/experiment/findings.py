@@ -10,15 +10,17 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
+from hopsight.base.jit import hot
 from hopsight.base.records import Arm, Comparison, Part
 from hopsight.cluster.messages import PINNED
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.places import BY_CHIP, BY_PORT, BY_WHOLE_CHIP, ENTERING
-from hopsight.localizer.inference.experiment.rate import Rate, rate_of, supposed_ways
-from hopsight.localizer.inference.experiment.table import (
+from hopsight.localizer.inference.experiment.counting import (
     BACK,
     BELYING,
     CLASS,
+    COUNTS,
     ELSEWHERE,
     EVENTS,
     HERE,
@@ -31,10 +33,9 @@ from hopsight.localizer.inference.experiment.table import (
     SIZE,
     UNSURE,
     WAY,
-    Table,
-    chip_mates_across,
-    table_of,
 )
+from hopsight.localizer.inference.experiment.rate import Rate, rate_of, supposed_ways
+from hopsight.localizer.inference.experiment.table import Table, chip_mates_across, table_of
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import FLOWS, OUTAGE
 from hopsight.localizer.tuning import (
@@ -96,7 +97,7 @@ class Findings:
         # A fault that has ended spares nothing, and in its last moment it took only the probes that were sent first.
         if self.rate and (last_at := self.rate.steady[0, -1]) < self._table.times[-1]:
             self._spell = self._table.before(last_at)
-        self._here = self._spell.counts[:, :, HERE]
+        self._here = np.ascontiguousarray(self._spell.counts[:, :, HERE])
         self.of: dict[Comparison, Finding] = {
             "link": self._link(),
             "chip": self._chip(),
@@ -157,7 +158,7 @@ class Findings:
     def _belies(self, comparison: Comparison, said: Part) -> bool:
         here = self._table.counts[:, :, HERE]
         if comparison == "size":
-            small, large = (here.take(size, SIZE) for size in range(2))
+            small, large = (_flat(here.take(size, SIZE)) for size in range(2))
             return bool(small[EVENTS].sum() >= LEAST_EVENTS and _odds_of_sparing(large, small) < -SPARED_ODDS)
         if comparison == "class":
             spared = [at for at, name in enumerate(self._classes) if not is_within(name, said.traffic_class)]
@@ -170,7 +171,7 @@ class Findings:
         else:
             axis, spared = WAY, {"down": [UP], "up": [DOWN], "across": [DOWN, UP]}[said.direction]
         losses = self._table.losses[~self._table.losses["may_be_later"]] if axis == WAY else self._table.losses
-        losses = losses[(losses["cell"][:, PLACE] == HERE) & np.isin(losses["cell"][:, axis], spared)]
+        losses = losses[(losses["cell"][:, PLACE] == HERE) & are_among(losses["cell"][:, axis], spared)]
         arm = here.take(spared, axis)[PROBES]
         # A loss whose link no copy shows may be a dead switch's, further on. A fault here would take loopbacks too.
         if WIDE_MARGIN * arm[..., 1, :].sum() > arm.sum():
@@ -216,7 +217,7 @@ class Findings:
         if found.shown:  # the baseline sends far more probes of the other classes
             since = self._table.losses["sent_by"].min()
             lost = self._flows.lost_through(int(self._fault["node"]), since)["loss"]["traffic"]
-            others = np.count_nonzero(~np.isin(lost, groups[found.shown]))
+            others = np.count_nonzero(~are_among(lost, groups[found.shown]))
             is_doubted = others >= max(LEAST_EVENTS / 2, (len(lost) - others) / WIDE_MARGIN)
             if is_doubted or self._may_only_seem_of(parts_of(found.shown)[1], evidence, now):
                 return Finding(None, [arm.model_copy(update={"verdict": "open"}) for arm in found.arms])
@@ -307,13 +308,15 @@ def _compare(
 ) -> Finding:
     """The arm with the most losses against each of the others. Its detail is shown if all of those were spared. Unless
     they `may_lose`, far less is not enough: they must lose no more than a sound switch."""
-    worst, found = int(np.argmax([arm[EVENTS].sum() for arm in arms])), list[Arm]()
-    for at, (name, arm) in enumerate(zip(names, arms, strict=True)):
-        odds, lost, probed = _odds_of_sparing(arms[worst], arm), arm[LOST].sum(), arm[PROBES].sum()
-        loses = at == worst or odds < ALIKE_ODDS or (not may_lose and _loses(arm[EVENTS].sum(), probed, CLEAR_ODDS))
+    arms = [_flat(arm) for arm in arms]
+    totals, found = [arm.sum(axis=1).tolist() for arm in arms], list[Arm]()
+    worst = max(range(len(arms)), key=lambda at: totals[at][EVENTS])
+    for at, (name, total) in enumerate(zip(names, totals, strict=True)):
+        odds, lost, probed = _odds_of_sparing(arms[worst], arms[at]), total[LOST], total[PROBES]
+        loses = at == worst or odds < ALIKE_ODDS or (not may_lose and _loses(total[EVENTS], probed, CLEAR_ODDS))
         # The totals must show it too: most of an arm's losses may be from moments in which the other had no probes.
-        is_far_less = _loses_far_less(arm, arms[worst])
-        verdict = "loses" if loses and lost else "spared" if odds > least_odds and is_far_less else "open"
+        is_spared = odds > least_odds and _loses_far_less(arms[at], arms[worst])
+        verdict = "loses" if loses and lost else "spared" if is_spared else "open"
         found.append(
             Arm(compares=comparison, probes=name, lost=round(lost), of=round(max(probed, lost)), verdict=verdict)
         )
@@ -321,13 +324,23 @@ def _compare(
     return Finding(details[worst] if is_shown else None, found)
 
 
-def _odds_of_sparing(hit: np.ndarray, other: np.ndarray) -> float:
+def _flat(arm: np.ndarray) -> np.ndarray:
+    """An arm's counts, with all their other axes as one."""
+    return np.ascontiguousarray(arm).reshape(COUNTS, -1)
+
+
+@hot
+def _odds_of_sparing(hit, other):
     """The odds that the other arm loses SPARED_SHARE as often, against just as often, given both arms' losses."""
-    ratio = (other[[PROBES, RUNS]] / hit[[PROBES, RUNS]].clip(1e-9)).min(axis=0)
-    lost = (other[EVENTS] + other[UNSURE]) * (hit[PROBES] > 0)
-    ratio = ratio.clip(max=MOST_RATIO) * (hit[PROBES] > 0)
-    odds = (hit[EVENTS] + lost) * np.log((1 + ratio) / (1 + SPARED_SHARE * ratio)) + lost * math.log(SPARED_SHARE)
-    return float(odds.sum())
+    odds = 0.0
+    for at in range(hit.shape[1]):
+        lost = other[EVENTS, at] + other[UNSURE, at]
+        if hit[PROBES, at] > 0 and hit[EVENTS, at] + lost:
+            ratio = min(other[PROBES, at] / max(hit[PROBES, at], 1e-9), other[RUNS, at] / max(hit[RUNS, at], 1e-9))
+            ratio = min(ratio, MOST_RATIO)
+            odds += (hit[EVENTS, at] + lost) * math.log((1 + ratio) / (1 + SPARED_SHARE * ratio))
+            odds += lost * math.log(SPARED_SHARE)
+    return odds
 
 
 def _loses_far_less(arm: np.ndarray, other: np.ndarray, factor: float = WIDE_MARGIN) -> bool:

@@ -1,16 +1,20 @@
 """A fault's rate, read from its table: the share that it takes now, of the probes that it takes most of."""
 
+import math
 from itertools import product
 from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.base.jit import inner, kernel
 from hopsight.base.records import Arm, Loss
 from hopsight.cluster.messages import SORTS
-from hopsight.localizer.evidence.known import is_hit
+from hopsight.localizer.evidence.known import are_hit, new_fault
+from hopsight.localizer.evidence.losses import take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, BY_WAY, SIDE, WAY, side_at
-from hopsight.localizer.inference.experiment.table import (
+from hopsight.localizer.inference.experiment.counting import (
     CLASS,
+    ENTRY,
     EVENTS,
     HERE,
     LOOPED,
@@ -20,8 +24,8 @@ from hopsight.localizer.inference.experiment.table import (
     PROBES,
     SIZE,
     UNSURE,
-    Table,
 )
+from hopsight.localizer.inference.experiment.table import Table
 from hopsight.localizer.inference.odds import odds_against
 from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.tuning import (
@@ -58,26 +62,27 @@ class Rate(NamedTuple):
 
 def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
     """The fault's rate, or None if the table is too thin or cannot be trusted. `first_place` is its switch's."""
-    counts, losses = table.counts[:, :, HERE], table.losses[table.losses["cell"][:, PLACE] == HERE]
-    is_taken = _supposed(table, first_place)
-    on_its_ways = is_taken.any(axis=(1, 2, 3), keepdims=True)
-    routed = on_its_ways & (np.arange(2) == 0)[:, None]
-    if losses["is_cut"].any() and (counts[EVENTS] * routed).sum() >= LEAST_EVENTS:
-        is_taken = np.broadcast_to(routed, is_taken.shape)  # a policer may have taken some of the loopbacks
-    elif (counts[EVENTS] * is_taken * ~routed).sum() >= 2 * LEAST_EVENTS and _went_unseen(losses):
+    counts, losses = table.counts[:, :, HERE], take(table.losses, table.losses["cell"][:, PLACE] == HERE)
+    is_taken, (events, unsure) = _supposed(table, first_place), counts[[EVENTS, UNSURE]].sum(axis=1)
+    routed = np.zeros_like(is_taken)
+    routed[is_taken.any(axis=(1, 2, 3)), :, 0] = True
+    if losses["is_cut"].any() and events[routed].sum() >= LEAST_EVENTS:
+        is_taken = routed  # a policer may have taken some of the loopbacks
+    elif events[is_taken & ~routed].sum() >= 2 * LEAST_EVENTS and _went_unseen(losses):
         is_taken = is_taken & ~routed
-    elif (counts[UNSURE] * is_taken * routed).sum() >= 2 and not (counts[EVENTS] * is_taken * routed).any():
+    elif unsure[is_taken & routed].sum() >= 2 and not events[is_taken & routed].any():
         is_taken = is_taken & ~routed  # their hosts may have lost all that they lost, so none of it was counted
-    if (counts[EVENTS] * is_taken).sum() < LEAST_EVENTS - 1.5:
+    if events[is_taken].sum() < LEAST_EVENTS - 1.5:
         return None
-    lost, probed = counts[[LOST, PROBES]] * is_taken
+    counts = counts[[LOST, PROBES]]
+    lost, probed = np.ascontiguousarray(counts[:, :, is_taken])
     # The rows of heavy random loss are a sample, but their sum is not.
     weight = max(_samples(losses, is_taken) / lost.sum(), SMALL_SHARE * (table.fault["pattern"] == RANDOM))
     moments = _steady_moments(lost, probed, weight)
     earlier = lost[: moments.start], probed[: moments.start]
     before = _steady_moments(*earlier, weight) if earlier[0].any() else slice(0, 0)
-    losses = losses[(moments.start <= losses["cell"][:, MOMENT]) & (losses["cell"][:, MOMENT] < moments.stop)]
-    lost, probed = counts[[LOST, PROBES], moments].sum(axis=1)
+    losses = take(losses, (moments.start <= losses["cell"][:, MOMENT]) & (losses["cell"][:, MOMENT] < moments.stop))
+    lost, probed = np.ascontiguousarray(counts[:, moments].sum(axis=1))
     probed = np.maximum(probed, lost)  # a run that no copy showed is not counted as having come
     is_taken = _without_milder(table.fault, lost, probed, is_taken, _samples(losses, is_taken))
     if not (samples := _samples(losses, is_taken)):
@@ -85,22 +90,27 @@ def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
     loss = Loss.measured(samples, samples * probed[is_taken].sum() / lost[is_taken].sum())
     loss.lost, loss.of = (int((each * is_taken).sum(axis=0).round().sum()) for each in (lost, probed))  # as its arms
     is_unproved = loss.estimate > WIDE_MARGIN**2 * table.fault["rate"]
-    if is_unproved and loss.lost < SURE * counts[LOST].sum():
+    if is_unproved and loss.lost < SURE * table.counts[LOST, :, HERE].sum():
         return None  # its proof does not bear out that part of the table, which may lack probes
     is_new_outage = samples < 2 and losses["sent_by"][losses["probes"].argmax()] > table.times[-1] - RECENT_S
-    if is_new_outage or len(np.unique(losses["cell"][:, MOMENT])) == 1:
+    if is_new_outage or len({*losses["cell"][:, MOMENT].tolist()}) == 1:
         loss.high = 1.0  # it may have begun only just then
-    lost, probed = ((each * is_taken.any(axis=(1, 2, 3), keepdims=True)).sum(axis=0) for each in (lost, probed))
+    lost, probed = (each[is_taken.any(axis=(1, 2, 3))].sum(axis=0).ravel().tolist() for each in (lost, probed))
     arms = [
-        Arm(compares="rate", probes=_name(classes, *cell), lost=round(lost[cell]), of=round(probed[cell]))
-        for cell in product(range(len(classes)), range(2), range(2))
-        if round(probed[cell])
+        Arm(compares="rate", probes=_name(classes, *cell), lost=round(own), of=round(of))
+        for cell, own, of in zip(product(range(len(classes)), range(2), range(2)), lost, probed, strict=True)
+        if round(of)
     ]
-    steady, former = (
-        np.array([table.times[spell], *counts[[LOST, PROBES], spell][:, :, is_taken].sum(axis=2)])
-        for spell in (moments, before)
-    )
+    by_moment = np.concatenate([table.times[None], counts[:, :, is_taken].sum(axis=2)])
+    steady, former = by_moment[:, moments], by_moment[:, before]
     return Rate(loss, arms, samples, table.times[moments.start], losses["sent_by"], steady, former)
+
+
+def warm_up() -> None:
+    """Compiles the loops that only a table with losses needs."""
+    counts, is_taken = np.ones((WAYS, 1, 2, 2)), np.ones((WAYS, 1, 2, 2), bool)
+    _steady_moments(np.ones((2, 2)), np.ones((2, 2)), 1.0)
+    _without_milder(new_fault(0), counts, counts, is_taken, _samples(np.zeros(0, ENTRY), is_taken))
 
 
 def _went_unseen(losses: np.ndarray) -> bool:
@@ -127,72 +137,103 @@ def supposed_ways(fault: np.void, first_place: int) -> np.ndarray:
 
 def _supposed(table: Table, first_place: int) -> np.ndarray:
     """The same by way, class, whether pinned and whether large."""
-    fault, is_on_way = table.fault, supposed_ways(table.fault, first_place)
-    cells = [is_hit.py_func(fault, cell) for cell in range(table.counts.shape[-3] * SORTS)]
-    return np.asarray(is_on_way[:, None, None, None] & np.reshape(cells, (-1, 2, 2)))
+    is_on_way, cells = supposed_ways(table.fault, first_place), are_hit(table.fault, table.counts.shape[-3] * SORTS)
+    return np.asarray(is_on_way[:, None, None, None] & cells.reshape(-1, 2, 2))
 
 
-def _samples(losses: np.ndarray, is_taken: np.ndarray) -> float:
+@kernel
+def _samples(losses, is_taken):
     """The effective size of the sample: one outage counts as one, and a few large losses outweigh many small ones."""
-    losses = losses[is_taken[tuple(losses["cell"][:, PLACE + 1 :].T)]]
-    lost = np.bincount(np.unique(losses["burst"], return_inverse=True)[1], losses["probes"])
-    return float(lost.sum() ** 2 / (lost @ lost)) if len(lost) else 0.0
+    first, last = np.iinfo(np.int64).max, 0
+    for loss in losses:
+        first, last = min(first, loss["burst"]), max(last, loss["burst"])
+    by_burst, total, squares = np.zeros(max(last - first + 1, 0)), 0.0, 0.0
+    for loss in losses:
+        _, _, way, traffic, is_looped, size = loss["cell"]
+        by_burst[loss["burst"] - first] += loss["probes"] * is_taken[way, traffic, is_looped, size]
+    for lost in by_burst:
+        total, squares = total + lost, squares + lost * lost
+    return total**2 / squares if squares else 0.0
 
 
-def _odds_of_two_rates(lost: np.ndarray, probed: np.ndarray, all_lost: float, all_probed: float) -> np.ndarray:
+@inner
+def _odds_of_two_rates(lost, probed, all_lost, all_probed):
     """The odds that a part has a rate of its own, and the rest another, against one rate for all."""
-    odds = np.zeros(np.shape(lost))
+    odds = 0.0
     for own, of in ((lost, probed), (all_lost - lost, all_probed - probed)):
-        odds += own * np.log(np.maximum(own, 1e-9) / all_lost / np.maximum(of / all_probed, 1e-9))
+        odds += own * math.log(max(own, 1e-9) / all_lost / max(of / all_probed, 1e-9))
     return odds
 
 
 def _steady_moments(lost: np.ndarray, probed: np.ndarray, weight: float) -> slice:
     """The latest in which it lost probes at one rate, found by splitting wherever that has plainly halved or doubled.
-    Each kind of probe is compared with itself, so a change in the mix is no change. A lost probe has that `weight`."""
-    lost, probed = (each.reshape(len(each), -1) for each in (lost, np.maximum(probed, lost)))
-    moments = slice(0, len(lost))
+    The counts are by moment and kind of probe. A lost probe has that `weight`."""
+    moments, probed = slice(0, len(lost)), np.maximum(probed, lost)
     while moments.stop - moments.start > 1:
-        rates = lost[moments].sum(axis=0) / probed[moments].sum(axis=0).clip(1e-9)
-        so_far, expected = lost[moments].sum(axis=1).cumsum(), (probed[moments] @ rates).cumsum()
-        odds = weight * _odds_of_two_rates(so_far[:-1], expected[:-1], so_far[-1], expected[-1])
-        # Every fault begins and ends, so that takes less to believe than any other change.
-        odds -= np.where((so_far[:-1] == 0) | (so_far[:-1] == so_far[-1]), CLEAR_ODDS, RIVAL_ODDS)
-        before, after = so_far[:-1] * (expected[-1] - expected[:-1]), (so_far[-1] - so_far[:-1]) * expected[:-1]
-        odds -= (after > before) * np.log((weight * so_far[:-1]).clip(1))  # a run of bad luck can begin at any loss
-        odds[np.maximum(before, after) < 2 * np.minimum(before, after)] = -np.inf
-        if odds[best := int(odds.argmax())] < 0:
+        first, is_fall = _likeliest_change(lost[moments], probed[moments], float(weight))
+        if first == NONE:
             break
-        later = slice(moments.start + best + 1, moments.stop)
-        if after[best] < before[best]:  # what follows a fall may be strays after its end
+        later = slice(moments.start + first, moments.stop)
+        if is_fall:  # what follows a fall may be strays after its end
             rate, events = lost[later].sum() / max(probed[later].sum(), 1e-9), int(np.count_nonzero(lost[later]))
             goes_on = events > LEAST_EVENTS and odds_against(rate, BACKGROUND, events) > CLEAR_ODDS
         else:  # and a few losses in one moment may be late news of another
-            goes_on = bool(np.count_nonzero(lost[later].any(axis=1)) > 1 or 2 * so_far[best] < so_far[-1])
+            is_most = 2 * lost[later].sum() > lost[moments].sum()
+            goes_on = bool(np.count_nonzero(lost[later].any(axis=1)) > 1 or is_most)
         moments = later if goes_on else slice(moments.start, later.start)
     return moments
 
 
-def _without_milder(
-    fault: np.void, lost: np.ndarray, probed: np.ndarray, is_taken: np.ndarray, samples: float
-) -> np.ndarray:
+@kernel
+def _likeliest_change(lost, probed, weight):
+    """The first moment of another rate, or NONE; and whether that is lower. Each kind of probe is compared with itself,
+    so a change in the mix is no change."""
+    so_far, expected = np.zeros((2, len(lost)))
+    for kind in range(lost.shape[1]):
+        rate, own, of = lost[:, kind].sum() / max(probed[:, kind].sum(), 1e-9), 0.0, 0.0
+        for at in range(len(lost)):
+            own, of = own + lost[at, kind], of + probed[at, kind]
+            so_far[at], expected[at] = so_far[at] + own, expected[at] + of * rate
+    best, found = -np.inf, (NONE, False)
+    for at in range(len(lost) - 1):
+        before, after = so_far[at] * (expected[-1] - expected[at]), (so_far[-1] - so_far[at]) * expected[at]
+        if max(before, after) < 2 * min(before, after):
+            continue
+        odds = weight * _odds_of_two_rates(so_far[at], expected[at], so_far[-1], expected[-1])
+        # Every fault begins and ends, so that takes less to believe than any other change.
+        odds -= CLEAR_ODDS if so_far[at] == 0 or so_far[at] == so_far[-1] else RIVAL_ODDS
+        odds -= (after > before) * math.log(max(weight * so_far[at], 1))  # a run of bad luck can begin at any loss
+        if odds > best and odds >= 0:
+            best, found = odds, (at + 1, after < before)
+    return found
+
+
+@kernel
+def _without_milder(fault, lost, probed, is_taken, samples):
     """Leaves out each way, class, size and kind of probe that plainly loses less than the rest. A mean over those would
     follow whichever had been sent last. But a whole switch keeps each way and kind that loses about what was proved,
     since only the proof has set other causes against the rest."""
-    for axis in reversed(range(is_taken.ndim * bool(samples))):
-        others = tuple(set(range(is_taken.ndim)) - {axis})
-        own, of = ((each * is_taken).sum(axis=others, keepdims=True) for each in (lost, probed))
-        odds = samples / own.sum() * _odds_of_two_rates(own, of, own.sum(), of.sum())
-        is_milder = (odds > RIVAL_ODDS / 2) & (own * of.sum() < own.sum() * of)
-        if fault["port"] == NONE and axis + PLACE + 1 not in (CLASS, SIZE):
-            is_milder &= 2 * own < fault["rate"] * of
+    is_taken = is_taken.copy()
+    for axis in range(is_taken.ndim - 1 if samples else -1, -1, -1):
+        is_size, is_class = axis + PLACE + 1 == SIZE, axis + PLACE + 1 == CLASS
+        (own, of), is_milder = np.zeros((2, is_taken.shape[axis])), np.zeros(is_taken.shape[axis], np.bool_)
+        for cell in np.ndindex(is_taken.shape):
+            own[cell[axis]] += lost[cell] * is_taken[cell]
+            of[cell[axis]] += probed[cell] * is_taken[cell]
+        all_lost, all_probed, kept, most_odds = own.sum(), of.sum(), 0.0, 0.0
+        for at in range(len(own)):
+            odds = samples / all_lost * _odds_of_two_rates(own[at], of[at], all_lost, all_probed)
+            is_milder[at] = odds > RIVAL_ODDS / 2 and own[at] * all_probed < all_lost * of[at]
+            if fault["port"] == NONE and not (is_size or is_class):
+                is_milder[at] &= 2 * own[at] < fault["rate"] * of[at]
+            kept, most_odds = kept + own[at] * (not is_milder[at]), max(most_odds, odds * is_milder[at])
         # Among so many kinds, one with few probes has a few losses now and then by chance.
         # And a fault that spares large probes is rarer still than such luck.
-        may_be_few = axis + PLACE + 1 != SIZE or not is_milder.ravel()[1]
+        may_be_few = not (is_size and is_milder[1])
         # Later probes of the other kinds cannot correct a rate of one kind, so it must be plain that those differ.
         # That small probes lose less needs no more showing, since bit errors do so.
-        kept, spares_small = own[~is_milder].sum(), axis + PLACE + 1 == SIZE and may_be_few
-        is_plain = spares_small or (odds * is_milder).max() > RIVAL_ODDS
-        if (may_be_few and kept >= LARGE_SHARE * own.sum()) or (is_plain and kept >= 2 * LEAST_EVENTS):
-            is_taken = is_taken & ~is_milder
+        is_plain = (is_size and may_be_few) or most_odds > RIVAL_ODDS
+        if (may_be_few and kept >= LARGE_SHARE * all_lost) or (is_plain and kept >= 2 * LEAST_EVENTS):
+            for cell in np.ndindex(is_taken.shape):
+                is_taken[cell] &= not is_milder[cell[axis]]
     return is_taken
