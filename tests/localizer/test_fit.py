@@ -95,7 +95,7 @@ def test_the_fit_finds_the_likeliest_rate_and_its_odds(new_bench, flows, slot, a
     best = minimize_scalar(lambda rate: -likelihood(rate), bounds=(0, 1), options={"xatol": 1e-10}).x
     rate, rows = best if any(flow.lost for flow in met) else 0.0, np.concatenate(rows).view(ROW)
     cost = NARROW_COST * (large + (slot >= BY_CHIP) + (slot >= BY_PORT))
-    fit._fit(places, fault, rows, np.full(len(rows), BACKGROUND), 1.0, np.zeros(len(rows)))
+    fit._fit(places, fault, rows, np.arange(len(rows)), np.full(len(rows), BACKGROUND), 1.0, np.zeros(len(rows)))
     assert fault["odds"] == pytest.approx(likelihood(rate) - likelihood(0) - cost, abs=0.01)
     assert fault["rate"] == pytest.approx(rate, rel=0.02)
 

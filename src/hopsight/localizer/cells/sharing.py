@@ -11,7 +11,7 @@ import numpy as np
 
 from hopsight.cluster.messages import SORTS
 from hopsight.cluster.shared import Referral, Shared, SharedFault
-from hopsight.localizer.evidence.known import FAULT, is_hit
+from hopsight.localizer.evidence.known import FAULT, changed, is_hit
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_PORT, BY_SIDE, BY_WHOLE_CHIP, SIDE, WAY, side_at
 from hopsight.localizer.inference.elsewhere import is_narrow
@@ -81,12 +81,13 @@ class Sharing:
         ]
 
     def _in_fleet(self, fault: np.void) -> SharedFault:
-        places, node, fields = self._evidence.places, int(fault["node"]), np.array([fault])
-        own = all_ports_of(self._graph, node)
-        ports = own[(places.of_port[own] == fault["place"] - (fault["slot"] & 1)).any(axis=1) & is_narrow(fault)]
-        fields["place"] -= places.first[node]
-        peers = self._folding.nodes[self._graph.peer[ports[self._graph.far_port[ports] != NONE]]].tolist()
-        return SharedFault(int(self._folding.nodes[node]), peers, list(fields[0].item()))
+        places, node, peers = self._evidence.places, int(fault["node"]), []
+        if is_narrow(fault):
+            own = all_ports_of(self._graph, node)
+            ports = own[(places.of_port[own] == fault["place"] - (fault["slot"] & 1)).any(axis=1)]
+            peers = self._folding.nodes[self._graph.peer[ports[self._graph.far_port[ports] != NONE]]].tolist()
+        fields = changed(fault, place=fault["place"] - places.first[node]).item()
+        return SharedFault(int(self._folding.nodes[node]), peers, list(fields))
 
     def _beside_unseen(self, now: float) -> Iterator[int]:
         """The neighbours of each losing switch that sends no copies. What is lost at a switch that sends no copies may

@@ -20,6 +20,7 @@ ANY_SIZE = SLOTS  # one more slot in `probed`: the whole switch, for small probe
 
 # `weights` is the chance that the copies would be as they were, had the probe been lost here.
 HOP = np.dtype([("node", "i4"), ("way", "i2"), ("cell", "i2"), ("ports", "i4", 2), ("weights", "f4", 3)])
+_HOP_BYTES = np.dtype((np.void, HOP.itemsize))  # NumPy copies a record field by field
 # A row's `path` begins and ends at its prober, and its last copy is from hop `seen_at`. `beyond` is the weight of all
 # later hops. `explained` is the rate of known causes.
 _FIELDS: list[tuple] = [
@@ -74,7 +75,8 @@ def logged_after(rows: np.ndarray, at: float) -> np.ndarray:
 
 def hops_at(rows: np.ndarray, numbers: np.ndarray | int) -> np.ndarray:
     """One HOP of each row's path. A number beyond its end gives the prober."""
-    return np.asarray(rows["path"][np.arange(len(rows)), np.minimum(numbers, rows["hops"] - 1)])
+    hops = rows["path"].view(_HOP_BYTES)[np.arange(len(rows)), np.minimum(numbers, rows["hops"] - 1)]
+    return np.frombuffer(hops, HOP)
 
 
 def last_hops(rows: np.ndarray) -> np.ndarray:
@@ -99,7 +101,7 @@ def take(rows: np.ndarray, which: np.ndarray) -> np.ndarray:
 
 def shortened(rows: np.ndarray, which: np.ndarray) -> np.ndarray:
     """`rows[which]`, as SHORT_ROW."""
-    return _bytes(rows)[which, : SHORT_ROW.itemsize].ravel().view(SHORT_ROW)
+    return np.frombuffer(_bytes(rows)[which, : SHORT_ROW.itemsize], SHORT_ROW)
 
 
 @inner

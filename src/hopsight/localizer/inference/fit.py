@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from hopsight.base.jit import inner, kernel, signed
+from hopsight.base.jit import hot, inner, kernel, signed
 from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SORTS
 from hopsight.localizer.evidence.known import ANY, FAULT, UNPINNED, acts_at, cells_hit, changed, is_hit
 from hopsight.localizer.evidence.losses import EATEN, NEGLIGIBLE, SHOWN, near_hops, place_at, weight_of
@@ -54,7 +54,7 @@ def size_of(loss, pattern):
     return loss["probes"] if unit_of(pattern, loss["nic"] == NONE) == PROBES else loss["runs"]
 
 
-@kernel
+@hot
 def probed_by(places, fault):
     """The probes or runs that have crossed the fault's place since its trial began. What it eats with the copy is
     placed by the hop before, so the probes that its own mirror did not copy count too."""
@@ -88,38 +88,50 @@ def narrowness(fault):
 
 
 @inner
-def _shares_at(rate, fault, rows, others, weights):
-    """What a fault of that rate would take of the rows: in its own units, and in events. Also what it would gain."""
-    lost = events = gain = 0.0
-    for number, row in enumerate(rows):
+def _shares_at(rate, fault, rows, near, others, weights):
+    """What a fault of that rate would take of the rows: in its own units, and in events."""
+    lost = events = 0.0
+    for number in near:
         if weights[number]:
             ratio = rate * weights[number] / others[number]
-            lost += size_of(row["loss"], fault["pattern"]) * ratio / (1 + ratio)
-            events += row["loss"]["events"] * ratio / (1 + ratio)
-            gain += size_of(row["loss"], fault["pattern"]) * math.log1p(ratio)
-    return lost, events, gain
+            lost += size_of(rows[number]["loss"], fault["pattern"]) * ratio / (1 + ratio)
+            events += rows[number]["loss"]["events"] * ratio / (1 + ratio)
+    return lost, events
 
 
-@kernel
-def _fit(places, fault, rows, others, scale, weights):
-    """Fills in the fault's rate, events and odds. `others` is each row's rate by other causes."""
-    fault["probed"], rate = probed_by(places, fault), 1.0
+@inner
+def _gain_at(rate, fault, rows, near, others, weights):
+    gain = 0.0
+    for number in near:
+        if weights[number]:
+            ratio = rate * weights[number] / others[number]
+            gain += size_of(rows[number]["loss"], fault["pattern"]) * math.log1p(ratio)
+    return gain
+
+
+@hot
+def _fit(places, fault, rows, near, others, scale, weights):
+    """Fills in the fault's rate, events and odds. `near` are the numbers of the rows that have its node among their
+    near hops. `others` is each row's rate by other causes."""
+    fault["probed"], before, rate, lost, hits = probed_by(places, fault), 1.0, 1.0, 0.0, 0
     probed = max(fault["probed"], 1.0)
-    for number, row in enumerate(rows):
-        at = hop_hit(places, fault, row)
-        weights[number] = 0.0 if at == NONE else row["path"][at]["weights"][fault["mode"]]
+    for number in near:
+        at = hop_hit(places, fault, rows[number])
+        weights[number] = 0.0 if at == NONE else rows[number]["path"][at]["weights"][fault["mode"]]
+        hits += at != NONE
     for _ in range(4):
-        lost, fault["events"], gain = _shares_at(rate, fault, rows, others, weights)
-        rate = min(lost / probed, 1.0)
-        fault["rate"], fault["odds"] = rate, scale * (gain - lost) - narrowness(fault)
+        lost, fault["events"] = _shares_at(rate, fault, rows, near, others, weights)
+        before, rate = rate, min(lost / probed, 1.0)
+    fault["rate"], fault["odds"] = rate, scale * (_gain_at(before, fault, rows, near, others, weights) - lost)
     # Near background four steps stop short. A loss that other causes explain in full never settles, and is left so.
-    is_rough = 0 < rate < NEAR_BACKGROUND and np.count_nonzero(weights) <= 2 * LEAST_EVENTS and len(rows) <= ENOUGH
+    is_rough = 0 < rate < NEAR_BACKGROUND and hits <= 2 * LEAST_EVENTS and len(rows) <= ENOUGH
     for _ in range(ENOUGH * is_rough):
-        lost, _events, gain = _shares_at(rate, fault, rows, others, weights)
-        before, rate = rate, lost / probed
+        before, rate = rate, _shares_at(rate, fault, rows, near, others, weights)[0] / probed
         if before - rate < rate / 1000:
-            fault["rate"], fault["odds"] = rate, scale * (gain - before * probed) - narrowness(fault)
-            return
+            gain = _gain_at(before, fault, rows, near, others, weights)
+            fault["rate"], fault["odds"] = rate, scale * (gain - before * probed)
+            break
+    fault["odds"] -= narrowness(fault)
 
 
 @kernel
@@ -131,10 +143,13 @@ def best_fault(places, node, rows, others, pattern):
     fault["node"], fault["pattern"], is_congestion = node, pattern, pattern == QUEUE
     faults["odds"][:] = -np.inf
     telling, events, probes = np.zeros(len(rows)), 0.0, 1e-9
+    is_near = np.zeros(len(rows), np.bool_)
     for number, row in enumerate(rows):
+        for at in near_hops(row):
+            is_near[number] |= row["path"][at]["node"] == node
         for hop in row["path"][row["seen_at"] : min(row["seen_at"] + 2, row["hops"])]:
             telling[number] += (hop["node"] == node and weight_of(hop) == 1 and not row["is_deniable"]) / others[number]
-    chosen = np.flatnonzero(telling > telling.max() / ENOUGH)
+    chosen, near = np.flatnonzero(telling > telling.max() / ENOUGH), np.flatnonzero(is_near)
     for each in chosen:
         events, probes = events + rows[each]["loss"]["events"], probes + size_of(rows[each]["loss"], pattern)
     for each in chosen[:: 1 + len(chosen) // (ENOUGH // 4)]:
@@ -160,7 +175,7 @@ def best_fault(places, node, rows, others, pattern):
                     if is_congestion and (fault["mode"] == EATEN or fault["sort"]):
                         continue
                     tried.add(key)
-                    _fit(places, fault, rows, others, min(events, ENOUGH) / probes, weights)
+                    _fit(places, fault, rows, near, others, min(events, ENOUGH) / probes, weights)
                     extent = LINK if slot >= BY_PORT else CHIP if slot >= BY_CHIP else WIDE
                     if fault["odds"] > faults[extent]["odds"]:
                         faults[extent] = fault

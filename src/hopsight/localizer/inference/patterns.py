@@ -23,26 +23,33 @@ def unit_of(pattern, is_pinned):
 
 
 @inner
-def _if_each_drops(share, loss):
-    """The chance of so many lost, in such an order, given that any was."""
+def _orders_of(loss):
+    """In how many orders so many of the run can have been lost, and leave it looking as it does."""
+    if not loss["flags"] & SCATTERED:
+        return 1.0
     arrived, lost = float(loss["arrived"]), float(loss["together"])
-    orders = math.exp(math.lgamma(arrived + 1) - math.lgamma(lost + 1) - math.lgamma(arrived - lost + 1))
-    one_order = share**lost * (1 - share) ** (arrived - lost) / (1 - (1 - share) ** arrived)
-    return one_order * (max(orders - 1, 1) if loss["flags"] & SCATTERED else 1)
+    return max(math.exp(math.lgamma(arrived + 1) - math.lgamma(lost + 1) - math.lgamma(arrived - lost + 1)) - 1, 1)
+
+
+@inner
+def _if_each_drops(share, loss):
+    """The chance of so many lost in one order, given that any was."""
+    arrived, lost = float(loss["arrived"]), float(loss["together"])
+    return share**lost * (1 - share) ** (arrived - lost) / (1 - (1 - share) ** arrived)
 
 
 @inner
 def chances_of(loss, rate, chances):
     """Fills in one for each pattern. `rate` is the loss at the place in question, over the last half second."""
     flags, rate = loss["flags"], min(max(rate, 1e-6), 1 - 1e-6)
-    is_alone = not flags & (SCATTERED | TAIL | WHOLE_RUN)
-    chances[RANDOM], chances[QUEUE] = _if_each_drops(rate, loss), 0.0
+    is_alone, orders = not flags & (SCATTERED | TAIL | WHOLE_RUN), _orders_of(loss)
+    chances[RANDOM], chances[QUEUE] = _if_each_drops(rate, loss) * orders, 0.0
     # It takes part of a run only as it begins or ends, which is as rare when it is nearly always on as nearly never.
     chances[OUTAGE] = 1.0 if is_alone or flags & WHOLE_RUN else chances[RANDOM] * rate * (1 - rate)
     chances[FLOWS] = chances[RANDOM] if loss["nic"] == NONE else chances[OUTAGE]
     for drop in QUEUE_DROPS:
         excess = max(rate / (FULL_SHARE * drop), 1.0)  # over what such a queue can drop
-        chances[QUEUE] = max(chances[QUEUE], _if_each_drops(drop, loss) * math.exp(1 - 1 / excess) / excess)
+        chances[QUEUE] = max(chances[QUEUE], _if_each_drops(drop, loss) * orders * math.exp(1 - 1 / excess) / excess)
     chances[QUEUE] *= UNHELD_SHARE if flags & UNHELD else 1.0
     chances[POLICER] = 2 / loss["arrived"] if flags & TAIL else STRAY_SHAPE if flags & SCATTERED else 1.0
     chances[POLICER] *= max(rate, WHOLE_SHARE) if flags & WHOLE_RUN else 1.0

@@ -7,7 +7,7 @@ it fits.
 
 import numpy as np
 
-from hopsight.base.jit import inner, kernel, signed
+from hopsight.base.jit import hot, inner, kernel, signed
 from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.evidence.known import UNPINNED, is_hit
 from hopsight.localizer.evidence.losses import (
@@ -73,7 +73,7 @@ def _put(entries, filled, place, kind, parent, number, node, chance, cost):
     return filled + 1
 
 
-@kernel
+@inner
 def _put_faults(places, fault, row, number, at, chances, entries, filled):
     """Adds the faults that could have had the row at that hop; the suspect's only against a queue. Its link's far end
     is no rival, since an alert on either end names the link. Another switch is not held to any pattern of loss. But
@@ -107,7 +107,7 @@ def _put_faults(places, fault, row, number, at, chances, entries, filled):
     return filled
 
 
-@kernel
+@inner
 def _put_sound_gear(places, fault, row, number, at, chances, entries, filled):
     """Adds the hosts, full queues and policers of IP-in-IP that could have had the row at that hop."""
     hop, node, cost = row["path"][at], signed(row["path"][at]["node"]), FAULT_COST - RARE_COST
@@ -131,7 +131,7 @@ def _put_sound_gear(places, fault, row, number, at, chances, entries, filled):
     return filled
 
 
-@kernel
+@inner
 def _put_unnamed(places, fault, row, number, at, chances, entries, filled):
     """Adds the layer and the links that could have had the row at a hop that no copy showed."""
     behind, weight = row["path"][at - 1], weight_of(row["path"][at]) * chances[ANYTHING]
@@ -153,7 +153,13 @@ def _put_unnamed(places, fault, row, number, at, chances, entries, filled):
 @kernel
 def list_rivals(places, fault, rows, chances):
     """The ENTRY of each rival for each row, in order of key. `chances` has each row's for each pattern."""
-    entries, filled = np.empty(len(rows) * NEAR_HOPS * MOST_ENTRIES, ENTRY), 0
+    entries = np.empty(len(rows) * NEAR_HOPS * MOST_ENTRIES, ENTRY)
+    return _by_key(_with_inherited(entries[: _put_all(places, fault, rows, chances, entries)], rows))
+
+
+@hot
+def _put_all(places, fault, rows, chances, entries):
+    filled = 0
     for number, row in enumerate(rows):
         for at in near_hops(row):
             if row["path"][at]["node"] == NONE:
@@ -161,7 +167,7 @@ def list_rivals(places, fault, rows, chances):
             elif heaviest(row["path"][at]) > NEGLIGIBLE:
                 filled = _put_faults(places, fault, row, number, at, chances[number], entries, filled)
                 filled = _put_sound_gear(places, fault, row, number, at, chances[number], entries, filled)
-    return _by_key(_with_inherited(entries[:filled], rows))
+    return filled
 
 
 @kernel

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import PINNED, SCATTERED
 from hopsight.localizer.budget import crowding_of
@@ -131,7 +132,8 @@ def weigh(
     if fault["pattern"] == RANDOM and fault["rate"] > GROSS_LOSS:  # then chance takes the ends of runs, and whole runs
         chances[own, ANYTHING] = chances[own, RANDOM]
     rivals = list_rivals(known.places, fault, rows, chances)
-    rivals = rivals if np.all(cleared == NONE) else rivals[~np.isin(rivals["key"] // KINDS, cleared)]
+    if np.count_nonzero(cleared != NONE):
+        rivals = take(rivals, ~are_among(rivals["key"] // KINDS, cleared))
     if not may_police:
         rivals = rivals[(rivals["key"] % KINDS != DECAP_POLICER) | (rivals["node"] != fault["node"])]
     mixture, causes = _mix(known, fault, rows, hops, chances, rivals, work)
@@ -139,12 +141,8 @@ def weigh(
         mixture = mixture._replace(costs=(mixture.costs + costs(causes)).clip(0))
     work -= PER_ENTRY * len(mixture.rows)
     margin, with_it, without, rates = compare(mixture, crowding_of(len(known.faults)))
-    own_events = (with_it[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]
-    # Where all the causes are quiet, an error in one's rate is small beside another, and more losses may count.
-    is_quiet = fault["pattern"] == RANDOM and fault["rate"] < LOUD and with_it.sum() < WIDE_MARGIN**2 * with_it[0]
-    is_quiet = is_quiet and not _is_on_every_link(known, fault, rows["path"][own, hops[own]])
-    more = min(own_events, ENOUGH * (WIDE_MARGIN if is_quiet else 1)) / max(with_it[0], LEAST_EVENTS)
-    if -RIVAL_ODDS < margin < RIVAL_ODDS and with_it[0] > LEAST_EVENTS and more > KNOWN_MARGIN and work[0] > 0:
+    is_unsure = -RIVAL_ODDS < margin < RIVAL_ODDS and with_it[0] > LEAST_EVENTS and work[0] > 0
+    if is_unsure and (more := _more_to_count(known, fault, rows, hops, mixture, with_it, rates)) > KNOWN_MARGIN:
         mixture = mixture._replace(weights=mixture.weights * more, chances=mixture.chances / more)
         margin, with_it, without, rates = compare(mixture, crowding_of(len(known.faults)))
     own_rates = with_it[0] * mixture.chances[: len(own)]
@@ -155,6 +153,7 @@ def weigh(
     rival = causes[(without - with_it)[1:].argmax()] if len(causes) else {"node": NONE, "key": 0}
     is_policer = bool(rival["key"] % KINDS == DECAP_POLICER)
     is_own_queue = (causes["node"] == fault["node"]) & (causes["key"] % KINDS == FULL_QUEUE)
+    own_rows = take(rows, own)
     return Weighing(
         fault,
         float(supposed["rate"]),
@@ -163,14 +162,32 @@ def weigh(
         is_policer,
         _spares_loopbacks(known.places, fault, rows),
         numbers[own],
-        take(rows, own),
+        own_rows,
         hops[own],
         shares,
         others,
         bool((with_it + without)[1:][is_own_queue].any()),
         bool(with_it[1:][is_own_queue].any()),
-        share_of_unseen(fault, take(rows, own), own_rates, rates[own], chances[own]),
+        share_of_unseen(fault, own_rows, own_rates, rates[own], chances[own]),
     )
+
+
+def _more_to_count(
+    known: Known,
+    fault: np.void,
+    rows: np.ndarray,
+    hops: np.ndarray,
+    mixture: Mixture,
+    counts: np.ndarray,
+    rates: np.ndarray,
+) -> float:
+    """How many times more of the fault's losses may count than the mixture has. Where all the causes are quiet, an
+    error in one's rate is small beside another."""
+    own = np.flatnonzero(hops != NONE)
+    own_events = (counts[0] * mixture.chances[: len(own)] / rates[own]) @ rows["loss"]["events"][own]
+    is_quiet = fault["pattern"] == RANDOM and fault["rate"] < LOUD and counts.sum() < WIDE_MARGIN**2 * counts[0]
+    is_quiet = is_quiet and own_events > ENOUGH and not _is_on_every_link(known, fault, rows["path"][own, hops[own]])
+    return float(min(own_events, ENOUGH * (WIDE_MARGIN if is_quiet else 1)) / counts[0])
 
 
 @kernel
@@ -201,7 +218,7 @@ def floors_of(known, node, rows):
     return others
 
 
-@kernel
+@inner
 def floor_of(known, row, but):
     """The rate at which background, known faults and hops far beyond its last copy would lose the probe."""
     shown = 0.0
@@ -212,17 +229,19 @@ def floor_of(known, row, but):
     ) + row["beyond"]
 
 
-@kernel
+@inner
 def _local_rate(fault, rows, hops, number, slot):
     return max(_lost_lately(fault, rows, hops, number, slot), fault["rate"])
 
 
-@kernel
+@inner
 def _lost_lately(fault, rows, hops, number, slot):
     """The share that was being lost just then, at that row's place in the slot."""
     row, lost = rows[number], 0.0
     port = row["path"][hops[number]]["ports"][slot & 1]
-    for other in np.flatnonzero(hops != NONE):
+    for other in range(len(rows)):
+        if hops[other] == NONE:
+            continue
         earlier, age_s = rows[other], row["at"] - rows[other]["at"]
         hop = earlier["path"][hops[other]]
         if other != number and age_s >= 0 and (slot < BY_PORT or hop["ports"][slot & 1] == port):
@@ -232,7 +251,7 @@ def _lost_lately(fault, rows, hops, number, slot):
     return lost / (probed + ENOUGH)
 
 
-@kernel
+@inner
 def _rate_of_member(places, fault, rows, hops, number):
     """The rate that best fits the row's run, if one member of a bundle has all of that bundle's loss; 0 if it crossed
     no bundle there. A run keeps to one member."""
