@@ -29,7 +29,16 @@ from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import FAULT, new_fault
 from hopsight.localizer.evidence.losses import ROW
 from hopsight.localizer.evidence.merging import Merger
-from hopsight.localizer.inference import controls, echoes, listing, neighbours, uncopied, vouched
+from hopsight.localizer.inference import (
+    controls,
+    echoes,
+    listing,
+    neighbours,
+    policed,
+    several_links,
+    uncopied,
+    vouched,
+)
 from hopsight.localizer.inference.experiment import rate
 from hopsight.localizer.inference.experiment.findings import Findings
 from hopsight.localizer.inference.fit import probed_by, size_of
@@ -243,6 +252,10 @@ def warm_up_controls(evidence: Evidence) -> None:
     neighbours.beside_far_end(evidence.site.graph, evidence.links.table, fault, 0, rows[:0], 0.0, 0.0)
     neighbours.could_lose(evidence.places, fault, rows[:0])
     listing.ends_of(rows[:0])
+    policed.may_be_policers(evidence, rows[:0])
+    several_links.warm_up(evidence.known)
+    evidence.flows.lost_through(TOR, 0.0)
+    evidence.known.set(TOR, None)
     uncopied.sort_out(evidence.known, fault, rows[:0])
     evidence.links.troubled = np.zeros(1, np.int64)
     evidence.review(1.0)

@@ -22,8 +22,8 @@ from hopsight.cluster.messages import LARGE, SLOW_HOST, SORTS, UNMARKED, WHOLE_R
 from hopsight.localizer.bounds.loss_limit import LOSS_COST, LossLimit
 from hopsight.localizer.bounds.unheard import WAITED_PERIODS, UnheardLosses, counted_hops, is_counted_at
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import explain
-from hopsight.localizer.evidence.losses import HOST, is_placed, shortened, take, weight_of
+from hopsight.localizer.evidence.known import explain, explained_by
+from hopsight.localizer.evidence.losses import HOST, SHORT_ROW, is_placed, shortened, take, weight_of
 from hopsight.localizer.evidence.mirrors import ANY_COPY
 from hopsight.localizer.evidence.places import RUNS
 from hopsight.localizer.evidence.policers import LOOPBACKS
@@ -124,7 +124,8 @@ class LossBounds:
         rows["explained"][back] = replies["explained"]
 
     def warm_up(self) -> None:
-        """Compiles the loop that only some losses need."""
+        """Compiles the loops that only some losses need."""
+        _take_off_lapsed(self._evidence.known, self._lasting, np.zeros(0, SHORT_ROW))
         _lossiest_by_level(self._evidence.site.graph.level, np.zeros(0, bool), self._evidence.mirrors.shares)
 
     def _allow_for_dead(self, rows: np.ndarray) -> None:
@@ -152,14 +153,8 @@ class LossBounds:
     def _allow_for_lapsed(self, rows: np.ndarray) -> None:
         """Lets a known fault explain nothing unless it is seen to go on. It stays known for some seconds after its last
         loss, and if it has ended, what it seems to explain meanwhile is another's."""
-        if self._lapsed and len(which := np.flatnonzero(rows["explained"] > 0)):
-            by_all, by_lasting = take(rows, which), take(rows, which)
-            for known, fresh in ((self._evidence.known, by_all), (self._lasting, by_lasting)):
-                fresh["explained"] = 0
-                explain(known, fresh)
-            rows["explained"][which] -= (by_all["explained"] - by_lasting["explained"]).clip(
-                0, rows["explained"][which]
-            )
+        if self._lapsed:
+            _take_off_lapsed(self._evidence.known, self._lasting, rows)
 
     def note_lapses(self, lost_at: dict[int, float], now: float) -> None:
         """Notes which faults have lapsed, by when each trial last lost a probe. A loud fault that has ended is soon
@@ -401,3 +396,11 @@ def _add_gains(rows, stands_for, promised, harmless, sign, gains):
                 if loss["nic"] == ROUTED_HOME and hop["way"] == BOUNCE and not is_marked:
                     gain *= stands_for[hop["node"]]
                 gains[is_marked, hop["node"], hop["way"], hop["cell"] // SORTS] += sign * loss["runs"] * gain
+
+
+@hot
+def _take_off_lapsed(known, lasting, rows):
+    for row in rows:
+        if row["explained"] > 0:
+            by_lapsed = np.float32(explained_by(known, row)) - np.float32(explained_by(lasting, row))
+            row["explained"] -= min(max(by_lapsed, np.float32(0)), row["explained"])

@@ -11,7 +11,7 @@ from hopsight.cluster.messages import DEAD_FLOW, PINNED, UNMARKED
 from hopsight.localizer.evidence.index import IndexedLog
 from hopsight.localizer.evidence.known import Known, acts_at, changed, known_rate, unnamed_rate
 from hopsight.localizer.evidence.link_counts import State, worst_link
-from hopsight.localizer.evidence.losses import EATEN, HOST, SHORT_ROW, near_hops, shortened, take, weight_of
+from hopsight.localizer.evidence.losses import EATEN, HOST, SHORT_ROW, near_hops, shortened, weight_of
 from hopsight.localizer.evidence.places import LEAVING
 from hopsight.localizer.tuning import (
     ACTIVE_S,
@@ -24,6 +24,7 @@ from hopsight.localizer.tuning import (
     WIDE_MARGIN,
 )
 from hopsight.topology.graph import NONE
+from hopsight.topology.routes import MAX_HOPS
 
 ROWS_KEPT = 1 << 13
 NEARLY_ALL = 0.9  # chosen: of the repeats. Random loss takes so many only if it is of nearly every packet
@@ -70,9 +71,8 @@ class Flows:
 
     def lost_through(self, node: int, since: float) -> np.ndarray:
         """The lost unmarked probes whose path crosses that switch, and that no other switch's known fault explains."""
-        nodes = _nodes_of(rows := self._log.having([node], since))
-        is_faulty = (self._known.faults["rate"][nodes] > 0) & (nodes != node) & (nodes != NONE)
-        return take(rows, ~is_faulty.any(axis=1))
+        rows = self._log.having([node], since)
+        return rows.compress(_meet_no_other_fault(self._known, int(node), rows))
 
     def count_afresh(self, node: int, now: float) -> None:
         """Starts a new tally for a fault that has just become known."""
@@ -158,10 +158,23 @@ class Flows:
         return (tally.is_black_hole or tally.is_so_lately) and not self.has_stopped_killing(int(fault["node"]))
 
 
-def _nodes_of(rows: np.ndarray) -> np.ndarray:
+@kernel
+def _nodes_of(rows):
     """The nodes on each row's path, and NONE beyond its end."""
-    nodes = rows["path"]["node"]
-    return np.where(np.arange(nodes.shape[1]) < rows["hops"][:, None], nodes, NONE)
+    nodes = np.full((len(rows), MAX_HOPS + 2), NONE)
+    for number, row in enumerate(rows):
+        for at in range(row["hops"]):
+            nodes[number, at] = row["path"][at]["node"]
+    return nodes
+
+
+@kernel
+def _meet_no_other_fault(known, node, rows):
+    is_so = np.ones(len(rows), np.bool_)
+    for number, row in enumerate(rows):
+        for hop in row["path"][: row["hops"]]:
+            is_so[number] &= hop["node"] in (NONE, node) or known.faults[hop["node"]]["rate"] <= 0
+    return is_so
 
 
 def _is_beyond_chance(tally: _Tally) -> bool:

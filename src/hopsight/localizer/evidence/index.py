@@ -33,7 +33,7 @@ class IndexedLog(LossLog):
         """`keys_of` gives a line of keys for each row: numbers below `keys`, or NONE."""
         super().__init__(most, dtype)
         self._keys_of, self._latest = keys_of, np.full(keys, NONE)
-        self._earlier = np.zeros((most, keys_of(self.since(0)).shape[1]), np.int64)  # a ring
+        self._earlier = np.zeros((most, keys_of(self.since(0)).shape[1]), np.int32)  # a ring
 
     def add(self, rows: np.ndarray) -> int:
         first = super().add(rows)
@@ -43,8 +43,9 @@ class IndexedLog(LossLog):
 
     def find(self, keys: Sequence[int] | np.ndarray, number: int) -> np.ndarray:
         """The positions in `since(number)` of the rows that have any of those keys."""
-        is_found = np.zeros(len(self.since(number)), bool)
-        _mark(np.array(keys, np.int64), self.end - len(is_found), self._latest, self._earlier, is_found)
+        is_found, width = np.zeros(len(self.since(number)), bool), self._earlier.shape[1]
+        start = (self.end - len(is_found)) * width
+        _mark(np.array(keys, np.int64), start, width, self._latest, self._earlier.ravel(), is_found)
         return is_found.nonzero()[0]
 
     def having(self, keys: Sequence[int] | np.ndarray, at: float = -math.inf, first: int = 0) -> np.ndarray:
@@ -91,20 +92,20 @@ def _widest_of_all(places, rows):
 
 @hot
 def _link(keys, first, latest, earlier):
-    """A link is a row's number times the keys of a row, plus the key's position in it."""
-    most, width = earlier.shape
-    for number in range(first, first + len(keys)):
-        line = number % most
-        for at, key in enumerate(keys[number - first]):
+    """The keys of all rows are numbered in turn. `earlier` says for each how many keys back the same one last was."""
+    width, at = earlier.shape[1], first % len(earlier)
+    for number in range(len(keys)):
+        for column in range(width):
+            key, own = keys[number, column], (first + number) * width + column
             if key != NONE:
-                earlier[line, at], latest[key] = latest[key], number * width + at
+                earlier[at, column], latest[key] = min(own - latest[key], earlier.size), own
+        at = 0 if at + 1 == len(earlier) else at + 1
 
 
 @hot
-def _mark(keys, first, latest, earlier, is_found):
-    most, width = earlier.shape
+def _mark(keys, start, width, latest, earlier, is_found):
     for key in keys:
-        link = latest[key]
-        while link >= first * width:
-            number, at = divmod(link, width)
-            is_found[number - first], link = True, earlier[number % most, at]
+        number, at = latest[key] - start, latest[key] % len(earlier)
+        while number >= 0:
+            is_found[np.uint32(number) // np.uint32(width)], back = True, earlier[at]
+            number, at = number - back, at - back + len(earlier) * (back > at)

@@ -7,14 +7,14 @@ from typing import Any
 import numpy as np
 
 from hopsight.base.bundles import Bundle
-from hopsight.base.jit import hot, inner, kernel
+from hopsight.base.jit import hot, inner, kernel, signed
 from hopsight.cluster.messages import PINNED, SORTS
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.links import Links
 from hopsight.localizer.evidence.losses import SHOWN, is_placed, place_at, weight_of
 from hopsight.localizer.evidence.places import BY_ALL, BY_PORT, BY_SIDE, BY_WAY, ENTERING, LEAVING, SIDE, WAY, Places
 from hopsight.plan.site import Site
-from hopsight.topology.graph import LOWER, NONE, UPPER, ports_of
+from hopsight.topology.graph import LOWER, NONE, UPPER, width
 
 ANY = -1
 UNPINNED = SORTS  # in a fault's `sort`: it spares loopbacks, which all take the same member of a bundle
@@ -49,15 +49,23 @@ class Known(Bundle):
         return cls(places, links.table, faults, others, beside, missing, links.is_bypassed, is_nearly_dead, can_loop)
 
     def set(self, node: int, fault: np.void | None, others: Sequence[np.void] = ()) -> None:
-        self.others[node] = np.zeros((), FAULT)
-        self.others[node, : len(others)] = np.array([*others[:MOST_OTHERS]], FAULT)
-        before, graph = float(self.faults[node]["rate"]), self.places.graph
-        self.faults[node] = np.zeros((), FAULT) if fault is None else fault
-        for side in (UPPER, LOWER):
-            peers = graph.peer[ports_of(graph, node, side)]
-            ends = 2 * peers[peers < len(self.faults)] + 1 - side
-            change = (self.faults[node]["rate"] - before) / (graph.sides[ends + 1] - graph.sides[ends])
-            self.beside.ravel()[ends] = (self.beside.ravel()[ends] + change).clip(0)
+        _set(self, int(node), np.array([_NO_FAULT if fault is None else fault, *others[:MOST_OTHERS]], FAULT))
+
+
+_NO_FAULT = np.zeros(1, FAULT)[0]
+
+
+@kernel
+def _set(known, node, faults):
+    graph, change = known.places.graph, faults[0]["rate"] - known.faults[node]["rate"]
+    known.faults[node], none = faults[0], np.zeros(1, FAULT)
+    for each in range(MOST_OTHERS):
+        known.others[node, each] = faults[each + 1] if each + 1 < len(faults) else none[0]
+    for side in (UPPER, LOWER):
+        for peer in graph.peer[graph.sides[2 * node + side] : graph.sides[2 * node + side + 1]]:
+            if peer < len(known.faults):
+                share = change / width(graph, signed(peer), 1 - side)
+                known.beside[peer, 1 - side] = max(known.beside[peer, 1 - side] + share, 0.0)
 
 
 def new_fault(node: int, **fields: Any) -> np.void:
@@ -161,15 +169,21 @@ def unnamed_rate(known, row):
     return rate
 
 
+@inner
+def explained_by(known, row):
+    """The rate at which all that is known would lose such a probe. A blocked link explains all that is pinned to it."""
+    rate = known_rate(known, row, NONE)
+    if is_placed(row) and row["loss"]["nic"] >= 0 and row["seen_at"] < row["loss"]["outward_hops"] - 1:
+        rate += unnamed_rate(known, row)  # on its way to a rack, and well short of it
+    for at in range(row["hops"] - 1 if row["loss"]["nic"] < 0 else 0):
+        hop = row["path"][at]
+        if at >= row["seen_at"] and hop["weights"][SHOWN] > 0.5 and hop["cell"] & PINNED:
+            rate += known.links[hop["ports"][LEAVING]]["state"] >= State.blocked
+    return min(rate, 1.0)
+
+
 @hot
 def explain(known, rows):
-    """Raises each row's `explained` to what is known now. A blocked link explains all that is pinned to it."""
+    """Raises each row's `explained` to what is known now."""
     for row in rows:
-        rate = known_rate(known, row, NONE)
-        if is_placed(row) and row["loss"]["nic"] >= 0 and row["seen_at"] < row["loss"]["outward_hops"] - 1:
-            rate += unnamed_rate(known, row)  # on its way to a rack, and well short of it
-        for at in range(row["hops"] - 1 if row["loss"]["nic"] < 0 else 0):
-            hop = row["path"][at]
-            if at >= row["seen_at"] and hop["weights"][SHOWN] > 0.5 and hop["cell"] & PINNED:
-                rate += known.links[hop["ports"][LEAVING]]["state"] >= State.blocked
-        row["explained"] = min(max(row["explained"], rate), 1.0)
+        row["explained"] = min(max(row["explained"], explained_by(known, row)), 1.0)

@@ -4,6 +4,8 @@ A look at a round brings its losses and its crossings together, and both are dat
 time can be set against the very probes that suffered them.
 """
 
+import math
+
 import numpy as np
 
 from hopsight.base.jit import hot, inner, kernel, signed
@@ -56,9 +58,9 @@ class Passages:
         known = self._known
         self._log.add(_of_tried(known.places, known.links, known.faults, self._copied, crossings, sent_by, now))
 
-    def of(self, node: int, since: float) -> np.ndarray:
-        """The rows for probes that crossed that switch and were sent since then."""
-        rows = self._log.having([node], since)
+    def of(self, node: int, since: float, read_after: float) -> np.ndarray:
+        """The rows for probes that crossed that switch, were sent since then, and were logged after the other time."""
+        rows = self._log.having([node], max(since, math.nextafter(read_after, math.inf)))
         return rows.compress(rows["sent_by"] >= since)
 
     @property

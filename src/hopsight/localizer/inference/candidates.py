@@ -138,11 +138,13 @@ def _at_place_of_own(known: Known, weighing: Weighing, rows: np.ndarray, work: n
     every probe of a run, and those that other causes took. One run that a policer cuts elsewhere in the switch can so
     make it too wide, and its rate is then thinned by probes that never met the fault."""
     fault, own, node = weighing.fault, weighing.rows, int(weighing.fault["node"])
-    is_all_own = np.average(weighing.shares, weights=own["loss"]["probes"]) > SURE
     # The losses of a full queue at the switch would hold up the proof itself.
     is_beside_queue = weighing.is_queueing and fault["events"] > LEAST_EVENTS
     is_due = weighing.margin >= RIVAL_ODDS or (is_beside_queue and fault["slot"] == BY_ALL)
-    if not is_due or fault["slot"] >= BY_CHIP or (is_all_own and fault["pattern"] == RANDOM):
+    if not is_due or fault["slot"] >= BY_CHIP:
+        return None
+    probes = own["loss"]["probes"].astype(float)
+    if fault["pattern"] == RANDOM and weighing.shares @ probes > SURE * probes.sum():
         return None
     others = np.maximum(floors_of(known, node, own), weighing.others)
     [part] = best_fault(known.places, node, own, others, int(fault["pattern"]))

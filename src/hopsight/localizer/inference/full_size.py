@@ -42,7 +42,8 @@ def weigh_as_full_size(known: Known, node: int, rows: np.ndarray, work: np.ndarr
     for mode in (EATEN,) if is_tor else (EATEN, SHOWN):
         hops = hops_at(rows, rows["seen_at"] + (mode == EATEN))
         is_there = (hops["node"] == node) & (hops["weights"][:, mode] > 0.5)
-        if is_there.any() and (fault := _supposed(known, mode, take(rows, is_there)["loss"], hops[is_there])):
+        may_be = np.count_nonzero(is_there & _are_full_size(rows["loss"], hops))
+        if may_be and (fault := _supposed(known, mode, take(rows, is_there)["loss"], take(hops, is_there))):
             # Losses that only a count puts on it are not among the probes of the links to it, which then fit too well.
             links = places.of_port[graph.far_port[ports_of(graph, node, UPPER)], 0] + LEAVING
             found = weigh(known, fault[0], rows, work, links)
@@ -51,14 +52,19 @@ def weigh_as_full_size(known: Known, node: int, rows: np.ndarray, work: np.ndarr
     return None
 
 
+def _are_full_size(losses: np.ndarray, hops: np.ndarray) -> np.ndarray:
+    return np.asarray((hops["way"] == DOWN) & (hops["cell"] % SORTS == LARGE) & (losses["nic"] >= 0))
+
+
 def _supposed(known: Known, mode: int, losses: np.ndarray, hops: np.ndarray) -> list[np.void]:
     """The fault, if so many loopbacks have passed that the same rate would have taken several. A mirror may fail to
     copy just those probes too, so the losses need witnesses: later probes of their runs that got further."""
     places, node, events = known.places, int(hops["node"][0]), losses["events"]
-    is_full = (hops["way"] == DOWN) & (hops["cell"] % SORTS == LARGE) & (losses["nic"] >= 0)
-    own, others, classes = events @ is_full, events @ ~is_full, np.unique(losses["traffic"][is_full])
+    is_full = _are_full_size(losses, hops)
+    own, others = events @ is_full, events @ ~is_full
     if not own or others > TINY_SHARE * own + 1:
         return []
+    classes = np.unique(losses["traffic"][is_full])
     counts, is_tor = places.own(node)[..., PROBES], node >= first_tor_of(places.graph)
     routed = max(counts[WAY + DOWN, SORTS * classes + LARGE].sum(), 1)
     looped = counts[WAY + (BOUNCE if is_tor else DOWN), SORTS * classes + PINNED + LARGE].sum()

@@ -68,13 +68,13 @@ def may_be_of_heavy_fault(evidence: Evidence, weighing: Weighing) -> np.ndarray:
     places, rows, known = evidence.places, weighing.rows, evidence.known.faults
     has_ended = (evidence.heavy_at >= rows["at"][0]) & (known["rate"] == 0)
     is_louder = (known["slot"] == BY_WAY) & (known["rate"] > max(LOUD, WIDE_MARGIN * weighing.fault["rate"]))
-    went_unseen = ((rows["path"]["node"] == NONE) & (rows["path"]["weights"].max(axis=-1) > 0.5)).any(axis=1)
     is_so = np.zeros(len(rows), bool)
-    for node in np.setdiff1d(np.flatnonzero(has_ended | is_louder), weighing.fault["node"]).tolist():
+    for node in {*(has_ended | is_louder).nonzero()[0].tolist()} - {int(weighing.fault["node"])}:
         if is_louder[node]:
             is_so |= could_lose(places, _on_whole_side(places, known[node]), rows)
         else:
             could_have = could_lose(places, _on_whole_side(places, evidence.heavy_faults[node]), rows)
+            went_unseen = ((rows["path"]["node"] == NONE) & (rows["path"]["weights"].max(axis=-1) > 0.5)).any(axis=1)
             could_have |= went_unseen & (node < evidence.site.fabric.first_tor)
             is_so |= could_have & (rows["at"] <= evidence.heavy_at[node])
     return is_so

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from hopsight.base.jit import kernel
+from hopsight.base.jit import inner, kernel
 from hopsight.cluster.messages import CORRUPTED, PINNED, SCATTERED, TAIL
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.losses import EATEN, SHOWN, take
@@ -24,15 +24,23 @@ def fits_a_policer(losses: np.ndarray) -> np.ndarray:
 
 def may_be_policers(evidence: Evidence, rows: np.ndarray) -> np.ndarray:
     """For each row: whether a known policer may have taken it, at its last copy's switch or at the next."""
-    return np.asarray(fits_a_policer(rows["loss"]) & _are_at_policers(evidence.policers.limits[LOOPBACKS], rows))
+    return np.asarray(_may_be_policers(evidence.policers.limits[LOOPBACKS], rows))
+
+
+one_fits_a_policer = inner(fits_a_policer)
+
+
+@inner
+def may_be_a_policers(limits, row):
+    last, ahead = row["path"][row["seen_at"]], row["path"][min(row["seen_at"] + 1, row["hops"] - 1)]
+    return one_fits_a_policer(row["loss"]) and min(limits[last["node"]], limits[ahead["node"]]) < np.inf
 
 
 @kernel
-def _are_at_policers(limits, rows):
-    is_so = np.zeros(len(rows), np.bool_)
+def _may_be_policers(limits, rows):
+    is_so = np.empty(len(rows), np.bool_)
     for number, row in enumerate(rows):
-        for at in range(row["seen_at"], row["seen_at"] + 2):
-            is_so[number] |= np.isfinite(limits[row["path"][min(at, row["hops"] - 1)]["node"]])
+        is_so[number] = may_be_a_policers(limits, row)
     return is_so
 
 

@@ -5,10 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import CORRUPTED
-from hopsight.localizer.evidence.known import Known, changed, on_port
+from hopsight.localizer.evidence.known import Known, changed, new_fault, on_port
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.evidence.losses import EATEN, HOST, take
+from hopsight.localizer.evidence.losses import EATEN, HOP, HOST, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, ENTERING, LEAVING, side_at
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.fit import probed_by
@@ -108,15 +109,9 @@ def _without_other_links(wide: Weighing, rows: np.ndarray, port: int, stage: int
 def _split(known: Known, fault: np.void, hops: np.ndarray, events: np.ndarray, stage: int, side: int) -> Split:
     """The likeliest few among the ports by which those hops entered, or left, on one side. At most half may be bad."""
     graph, none = known.places.graph, Split(-math.inf, stage, [])
-    is_here = (side_at.py_func(hops["way"], stage) == side) & (hops["ports"][:, stage] != NONE)
-    ports = all_ports_of(graph, int(fault["node"]), side)
-    if events[is_here].sum() < LEAST_EVENTS or len(ports) < 2:
+    ports, lost = _lost_by_port(known, fault, all_ports_of(graph, int(fault["node"]), side), hops, events, stage, side)
+    if not len(ports):
         return none
-    lost = np.bincount(ports.searchsorted(hops["ports"][is_here, stage]), events[is_here], len(ports))
-    is_telling = (lost > 1.5) | _shows_loss(known, ports)
-    if fault["slot"] >= BY_CHIP:
-        is_telling &= graph.chip[ports] == graph.chip[ports[lost.argmax()]]
-    ports, lost = ports[is_telling], lost[is_telling]
     bad = np.argsort(-lost)[: min(np.count_nonzero(lost > 1.5), (len(ports) + 1) // 2)]
     stray = lost.sum() - lost[bad].sum()
     if len(bad) in (0, len(ports)) or stray > STRAY_SHARE * lost.sum() + 1:
@@ -133,6 +128,21 @@ def _split(known: Known, fault: np.void, hops: np.ndarray, events: np.ndarray, s
     return Split(float(odds - cost), stage, ports[bad].tolist(), float(stray))
 
 
+@kernel
+def _lost_by_port(known, fault, ports, hops, events, stage, side):
+    """Those of a side's ports that lose or would show a loss, and the events of each. None, if the side has too few."""
+    chips, lost, is_telling = known.places.graph.chip, np.zeros(len(ports)), np.zeros(len(ports), np.bool_)
+    for number, hop in enumerate(hops):
+        if side_at(signed(hop["way"]), stage) == side and hop["ports"][stage] != NONE and len(ports):
+            lost[min(np.searchsorted(ports, hop["ports"][stage]), len(ports) - 1)] += events[number]
+    if lost.sum() >= LEAST_EVENTS and len(ports) > 1:
+        worst = ports[lost.argmax()]
+        for at, port in enumerate(ports):
+            is_beside = fault["slot"] < BY_CHIP or chips[port] == chips[worst]
+            is_telling[at] = is_beside and (lost[at] > 1.5 or _shows_loss(known, port))
+    return ports[is_telling], lost[is_telling]
+
+
 def _pair_of(known: Known, wide: Weighing, hops: np.ndarray, port: int) -> Split | None:
     """Both links of a side, or of a chip on one side, that has only two, if the losses are theirs. No sound link is
     left to compare them with, but one lost alone at first. Were the second fault the whole side's or chip's, it would
@@ -140,7 +150,9 @@ def _pair_of(known: Known, wide: Weighing, hops: np.ndarray, port: int) -> Split
     graph, fault, stage = known.places.graph, wide.fault, int(known.faults[wide.fault["node"]]["slot"]) & 1
     ports = ports_beside(graph, port)
     is_there = np.isin(hops["ports"][:, stage], ports)
-    if len(ports) != 2 or fault["slot"] - stage not in (BY_SIDE, BY_CHIP) or not _shows_loss(known, ports).all():
+    if len(ports) != 2 or fault["slot"] - stage not in (BY_SIDE, BY_CHIP):
+        return None
+    if not all(_shows_loss.py_func(known, each) for each in ports):
         return None
     is_theirs = np.average(is_there, weights=wide.shares) > 1 - STRAY_SHARE
     return Split(math.inf, stage, ports.tolist()) if is_theirs else None
@@ -154,8 +166,13 @@ def ports_beside(graph: Graph, port: int) -> np.ndarray:
     return on_chip if len(on_chip) > 1 else side
 
 
-def _shows_loss(known: Known, ports: np.ndarray) -> np.ndarray:
-    """Whether each link would show a loss: not if it is in doubt, or its losses would be put on its far end's fault."""
-    peers = known.places.graph.peer[ports]
-    is_hidden = (peers < len(known.faults)) & (known.faults["rate"][peers.clip(max=len(known.faults) - 1)] > 0)
-    return np.asarray((known.links["state"][ports] == State.passing) & ~is_hidden)
+@inner
+def _shows_loss(known, port):
+    """Whether the link would show a loss: not if it is in doubt, or its losses would be put on its far end's fault."""
+    peer = known.places.graph.peer[port]
+    is_hidden = peer < len(known.faults) and known.faults[peer]["rate"] > 0
+    return known.links[port]["state"] == State.passing.value and not is_hidden
+
+
+def warm_up(known: Known) -> None:
+    _lost_by_port(known, new_fault(0), np.zeros(0, np.int64), np.zeros(0, HOP), np.zeros(0), 0, 0)

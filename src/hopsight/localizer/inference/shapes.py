@@ -1,5 +1,6 @@
 """What the losses that are surely a fault's own look like, for naming its kind and for following it."""
 
+from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
@@ -21,11 +22,11 @@ class Shape(NamedTuple):
 
 def shape_of(weighing: Weighing) -> Shape:
     fault, sure = weighing.fault, np.flatnonzero(weighing.shares > SURE)
-    losses, hops = weighing.rows["loss"][sure], weighing.rows["path"][sure, weighing.hops[sure]]
-    ports, on_port = np.unique(hops["ports"][:, shared_stage(fault)], return_counts=True)
+    losses, hops = weighing.rows.take(sure)["loss"], weighing.own_hops.take(sure)
+    on_port = Counter(hops["ports"][:, shared_stage(fault)].tolist())
     return Shape(
         bool(losses["events"] @ (hops["cell"] & LARGE == 0) >= LEAST_EVENTS / 2),
-        bool(np.count_nonzero(on_port[ports != NONE] > 1) > 1),
+        sum(port != NONE and count > 1 for port, count in on_port.items()) > 1,
         _splits_flows(losses),
         _takes_all_flows(fault, losses),
     )
@@ -34,9 +35,9 @@ def shape_of(weighing: Weighing) -> Shape:
 def _splits_flows(losses: np.ndarray) -> bool:
     """Whether some probes of a flow are lost and others spared, more often than background would do that. Only a routed
     run is one flow, and one that was sprayed has `arrived` 1."""
-    losses = losses[(losses["nic"] != NONE) & (losses["arrived"] > 1)]
-    is_split = losses["flags"] & SCATTERED > 0
-    return bool(is_split.sum() >= LEAST_EVENTS and losses["probes"] @ is_split > TINY_SHARE * losses["probes"].sum())
+    is_one_flow = (losses["nic"] != NONE) & (losses["arrived"] > 1)
+    is_split, probes = is_one_flow & (losses["flags"] & SCATTERED > 0), losses["probes"]
+    return bool(np.count_nonzero(is_split) >= LEAST_EVENTS and probes @ is_split > TINY_SHARE * (probes @ is_one_flow))
 
 
 def _takes_all_flows(fault: np.void, losses: np.ndarray) -> bool:
@@ -44,5 +45,6 @@ def _takes_all_flows(fault: np.void, losses: np.ndarray) -> bool:
     by chance, unless the fault takes runs whole as a rule. Heavy loss is told by its repeats alone."""
     if fault["rate"] > GROSS_LOSS / 2:
         return False
-    runs = losses[(losses["nic"] == NONE) & (losses["arrived"] >= (2 if fault["pattern"] == OUTAGE else LEAST_EVENTS))]
-    return bool(np.count_nonzero(runs["flags"] & WHOLE_RUN) > max(1, len(runs) / 2))
+    is_long = (losses["nic"] == NONE) & (losses["arrived"] >= (2 if fault["pattern"] == OUTAGE else LEAST_EVENTS))
+    flags = losses["flags"][is_long]
+    return bool(np.count_nonzero(flags & WHOLE_RUN) > max(1, len(flags) / 2))

@@ -7,7 +7,7 @@ whether it is lost, so the probes that were copied are a fair sample, and the ot
 
 import numpy as np
 
-from hopsight.base.jit import inner, kernel, signed
+from hopsight.base.jit import hot, inner, kernel, signed
 from hopsight.cluster.messages import LARGE, SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.localizer.evidence.known import Known, acts_at, is_hit
 from hopsight.localizer.evidence.losses import EATEN, HOST, near_hops, take
@@ -16,17 +16,15 @@ from hopsight.localizer.evidence.places import BY_CHIP, place_of
 from hopsight.localizer.inference.fit import hop_hit
 from hopsight.localizer.inference.patterns import ANY_FAULT, QUEUE, RANDOM
 from hopsight.localizer.tuning import COPIES_KEPT, COPY_MARGIN, GAP_MARGIN, LOSSY_MIRROR, LOUD, TINY_SHARE, WIDE_MARGIN
-from hopsight.topology.graph import NONE, port_towards, ports_of
+from hopsight.topology.graph import NONE, port_towards
 
 
 def set_aside(known: Known, fault: np.void, rows: np.ndarray) -> tuple[np.ndarray, float]:
     """The rows, with those losses scaled down, by no more than the mirror's misses account for. Also the share of the
     fault's counted probes whose loss it could have claimed."""
-    node, graph = int(fault["node"]), known.places.graph
-    peers = graph.peer[ports_of(graph, node)]
     if fault["pattern"] == QUEUE:  # how its losses cluster tells it from a fault, and that needs a true count
         return rows, 1.0
-    if known.missing[[node, *peers[peers < len(known.missing)]], :, ANY_COPY].max() <= LOSSY_MIRROR:
+    if not _is_any_mirror_lossy(known, fault):
         return rows, 1.0
     is_uncopied, claimed, missing = sort_out(known, fault, rows)
     if missing <= LOSSY_MIRROR or not (uncopied := rows["loss"]["probes"][is_uncopied].sum()):
@@ -35,6 +33,16 @@ def set_aside(known: Known, fault: np.void, rows: np.ndarray) -> tuple[np.ndarra
     for field in ("probes", "runs", "events"):
         rows["loss"][field][is_uncopied] *= max(1 - COPY_MARGIN**2 * expected / uncopied, 0)
     return rows, claimed / (claimed + min(uncopied, expected)) if fault["mode"] == EATEN else 1.0
+
+
+@hot
+def _is_any_mirror_lossy(known, fault):
+    """Whether the mirror of the fault's switch, or of a neighbour, misses many copies."""
+    graph, node = known.places.graph, fault["node"]
+    is_so = known.missing[node, :, ANY_COPY].max() > LOSSY_MIRROR
+    for peer in graph.peer[graph.sides[2 * node] : graph.sides[2 * node + 2]]:
+        is_so |= peer < len(known.missing) and known.missing[peer, :, ANY_COPY].max() > LOSSY_MIRROR
+    return is_so
 
 
 def copied_rows(known: Known, node: int, rows: np.ndarray) -> np.ndarray:
@@ -57,20 +65,20 @@ def short_of_probers(known: Known, rows: np.ndarray) -> np.ndarray:
     return rows
 
 
-def share_of_unseen(
-    fault: np.void, rows: np.ndarray, own_rates: np.ndarray, rates: np.ndarray, chances: np.ndarray
-) -> float:
+@hot
+def share_of_unseen(fault, rows, own, own_rates, rates, chances):
     """How many times higher the fault's rate would be, were no loud fault far ahead supposed for missing copies. A loss
     whose next copies may all be missing is not counted against a switch, since one far ahead may be dead. But its probe
     was counted, so once the switch is proved its rate reads too low. A fault far ahead that is louder than LOUD is soon
     known, and then explains its losses itself."""
-    losses, beyond = rows["loss"], rows["beyond"]
-    if fault["pattern"] != RANDOM or not own_rates.any():
-        return 1.0
-    is_lone = (losses["flags"] & (TAIL | WHOLE_RUN | SLOW_HOST) == 0) & (losses["together"] == 1)
-    supposed = is_lone * beyond * np.where(beyond > LOUD, 1, chances[:, ANY_FAULT])
-    fairly = own_rates / np.maximum(rates - (1 - LOUD) * supposed, own_rates + 1e-12)
-    return float(min(fairly @ losses["probes"] / (own_rates / rates @ losses["probes"] + 1e-9), WIDE_MARGIN / 2))
+    fairly, counted, has_any = 0.0, 1e-9, False
+    for at, number in enumerate(own):
+        loss, beyond = rows[number]["loss"], rows[number]["beyond"]
+        is_lone = loss["flags"] & (TAIL | WHOLE_RUN | SLOW_HOST) == 0 and loss["together"] == 1
+        supposed = is_lone * beyond * (1.0 if beyond > np.float32(LOUD) else chances[number, ANY_FAULT])
+        fairly += own_rates[at] / max(rates[number] - (1 - LOUD) * supposed, own_rates[at] + 1e-12) * loss["probes"]
+        counted, has_any = counted + own_rates[at] / rates[number] * loss["probes"], has_any or own_rates[at] != 0
+    return min(fairly / counted, WIDE_MARGIN / 2) if fault["pattern"] == RANDOM and has_any else 1.0
 
 
 @inner

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.base.arrays import are_among
-from hopsight.base.jit import inner, kernel, signed
+from hopsight.base.jit import hot, inner, kernel, signed
 from hopsight.cluster.messages import PINNED, SCATTERED
 from hopsight.localizer.budget import crowding_of
 from hopsight.localizer.evidence.known import (
@@ -121,16 +121,12 @@ def weigh(
     fault, work = changed(supposed), allowance() if work is None else work
     work -= PER_WEIGHING + PER_ROW * len(rows)
     most_margin = np.inf if len(rows) < MOST_ROWS else 0.0
-    numbers = np.flatnonzero(fault["sort"] & np.where(rows["loss"]["nic"] == NONE, UNPINNED, PINNED) == 0)
+    numbers = _of_its_sort(fault, rows)
     rows, in_view = set_aside(known, fault, take(rows, numbers) if len(numbers) < len(rows) else rows)
     hops, chances, thinned = _read_runs(known.places, fault, rows)
-    if not len(own := np.flatnonzero(hops != NONE)):
+    if not len(own := (hops != NONE).nonzero()[0]):
         return None
-    if fault["pattern"] == RANDOM:  # or a rival would gain from each run in which chance took two, at no cost
-        few = own[(rows["loss"]["flags"][own] == SCATTERED) & (rows["loss"]["together"][own] <= LEAST_EVENTS / 2)]
-        chances[few, ANYTHING] = chances[few, ANY_FAULT]
-    if fault["pattern"] == RANDOM and fault["rate"] > GROSS_LOSS:  # then chance takes the ends of runs, and whole runs
-        chances[own, ANYTHING] = chances[own, RANDOM]
+    _limit_rivals_patterns(fault, rows, own, chances)
     rivals = list_rivals(known.places, fault, rows, chances)
     if np.count_nonzero(cleared != NONE):
         rivals = take(rivals, ~are_among(rivals["key"] // KINDS, cleared))
@@ -145,31 +141,60 @@ def weigh(
     if is_unsure and (more := _more_to_count(known, fault, rows, hops, mixture, with_it, rates)) > KNOWN_MARGIN:
         mixture = mixture._replace(weights=mixture.weights * more, chances=mixture.chances / more)
         margin, with_it, without, rates = compare(mixture, crowding_of(len(known.faults)))
-    own_rates = with_it[0] * mixture.chances[: len(own)]
-    shares = own_rates / rates[own]
     fault["probed"] *= in_view / thinned
-    _count_own(fault, rows, own, shares)
-    others = (rates[own] - own_rates).clip(1e-12) / chances[own, fault["pattern"]]
-    rival = causes[(without - with_it)[1:].argmax()] if len(causes) else {"node": NONE, "key": 0}
-    is_policer = bool(rival["key"] % KINDS == DECAP_POLICER)
-    is_own_queue = (causes["node"] == fault["node"]) & (causes["key"] % KINDS == FULL_QUEUE)
-    own_rows = take(rows, own)
+    own_rates = with_it[0] * mixture.chances[: len(own)]
+    shares, others = _share_out(fault, rows, own, own_rates, rates, chances)
+    rival, is_policer, is_queueing, has_queue_too = _read_causes(fault, causes, with_it, without)
     return Weighing(
         fault,
         float(supposed["rate"]),
         min(margin, most_margin),
-        int(rival["node"]),
+        rival,
         is_policer,
         _spares_loopbacks(known.places, fault, rows),
         numbers[own],
-        own_rows,
+        rows.take(own),
         hops[own],
         shares,
         others,
-        bool((with_it + without)[1:][is_own_queue].any()),
-        bool(with_it[1:][is_own_queue].any()),
-        share_of_unseen(fault, own_rows, own_rates, rates[own], chances[own]),
+        is_queueing,
+        has_queue_too,
+        share_of_unseen(fault, rows, own, own_rates, rates, chances),
     )
+
+
+@kernel
+def _of_its_sort(fault, rows):
+    """The numbers of the rows that are loopbacks, or routed, if the fault takes only such probes."""
+    is_so = np.empty(len(rows), np.bool_)
+    for number, row in enumerate(rows):
+        is_so[number] = fault["sort"] & (UNPINNED if row["loss"]["nic"] == NONE else PINNED) == 0
+    return np.flatnonzero(is_so)
+
+
+@hot
+def _limit_rivals_patterns(fault, rows, own, chances):
+    """Against random loss, a rival that may have any pattern gains nothing from the runs that chance would leave so."""
+    for number in own if fault["pattern"] == RANDOM else own[:0]:
+        loss = rows[number]["loss"]
+        if fault["rate"] > GROSS_LOSS:  # then chance takes the ends of runs, and whole runs
+            chances[number, ANYTHING] = chances[number, RANDOM]
+        elif loss["flags"] == SCATTERED and loss["together"] <= LEAST_EVENTS / 2:
+            chances[number, ANYTHING] = chances[number, ANY_FAULT]
+
+
+@hot
+def _read_causes(fault, causes, with_it, without):
+    """A weighing's `rival`, `is_policer`, `is_queueing` and `has_queue_too`, by the two explanations' counts."""
+    rival, is_policer, is_queueing, has_queue_too, most = signed(NONE), False, False, False, -np.inf
+    for number, cause in enumerate(causes, 1):
+        if without[number] - with_it[number] > most:
+            most = without[number] - with_it[number]
+            rival, is_policer = cause["node"], cause["key"] % KINDS == DECAP_POLICER
+        if cause["node"] == fault["node"] and cause["key"] % KINDS == FULL_QUEUE:
+            is_queueing |= with_it[number] + without[number] != 0
+            has_queue_too |= with_it[number] != 0
+    return rival, is_policer, is_queueing, has_queue_too
 
 
 def _more_to_count(
@@ -383,6 +408,17 @@ def _mix(known, fault, rows, hops, chances, entries, work):
 
 
 @kernel
+def _share_out(fault, rows, own, own_rates, rates, chances):
+    """Returns a weighing's `shares` and `others`, and sets the fault's events and rate by those shares."""
+    shares, others = np.empty(len(own)), np.empty(len(own))
+    for at, number in enumerate(own):
+        shares[at] = own_rates[at] / rates[number]
+        others[at] = max(rates[number] - own_rates[at], 1e-12) / chances[number, fault["pattern"]]
+    _count_own(fault, rows, own, shares)
+    return shares, others
+
+
+@hot
 def _count_own(fault, rows, own, shares):
     fault["events"] = lost = 0.0
     for at, number in enumerate(own):

@@ -68,9 +68,8 @@ def aim_at(weighing: Weighing) -> Aim:
     way, cell = int(hop["way"]), int(hop["cell"])
     if fault["slot"] >= BY_SIDE and cell & PINNED and way >> 1 - stage & 1 == UPPER:
         way = BOUNCE  # which is enough to test the side that faces the probers
-    is_large = (
-        np.average(weighing.rows["loss"]["large"], weights=weighing.shares + 1e-9) > 0.75 or fault["sort"] & LARGE
-    )
+    weights = weighing.shares + 1e-9
+    is_large = weights @ weighing.rows["loss"]["large"] > 0.75 * weights.sum() or fault["sort"] & LARGE
     side = int(hop["way"]) >> 1 if fault["mode"] == EATEN else int(hop["way"]) & 1
     is_shared = (
         row["path"][at + (-1 if fault["mode"] == EATEN else 1) if at < row["hops"] - 1 else at]["weights"][:2].max()
@@ -83,11 +82,13 @@ def aim_at(weighing: Weighing) -> Aim:
 
 def _port_to_only_prober(weighing: Weighing) -> int:
     """The port to the one prober whose probes alone the fault takes, or NONE. No fault is fitted to such a link."""
-    rows, hops = take(weighing.rows, weighing.shares > 0.5), weighing.hops[weighing.shares > 0.5]
-    ports = hops_at(rows, hops)["ports"]
-    ports = np.where(hops == 1, ports[:, ENTERING], np.where(hops == rows["hops"] - 2, ports[:, LEAVING], NONE))
+    hops, ports, is_own = weighing.hops, weighing.own_hops["ports"], weighing.shares > 0.5
+    is_first, is_last = hops == 1, hops == weighing.rows["hops"] - 2
+    if not np.count_nonzero(is_first | is_last):
+        return NONE
+    ports = np.where(is_first, ports[:, ENTERING], np.where(is_last, ports[:, LEAVING], NONE))[is_own]
     counts = np.bincount(ports + 1, minlength=1)
-    return int(counts.argmax()) - 1 if counts.max() >= max(SURE * len(rows), LEAST_EVENTS) else NONE
+    return int(counts.argmax()) - 1 if counts.max() >= max(SURE * len(ports), LEAST_EVENTS) else NONE
 
 
 def needs_far_end(evidence: Evidence, trial: Trial) -> bool:

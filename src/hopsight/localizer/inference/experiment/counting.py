@@ -7,13 +7,14 @@ the switch's ports and the place of each.
 import numpy as np
 
 from hopsight.base.jit import hot, inner, kernel, signed
-from hopsight.cluster.messages import CORRUPTED, LARGE, PINNED, SLOW_HOST, SORTS
+from hopsight.cluster.messages import CORRUPTED, HELD, LARGE, PINNED, SILENT_HOST, SLOW_HOST, SORTS, TAIL
 from hopsight.localizer.evidence.flows import MOMENT_S
 from hopsight.localizer.evidence.link_counts import State
-from hopsight.localizer.evidence.losses import HOST, weight_of
+from hopsight.localizer.evidence.losses import EATEN, HOST, near_hops, weight_of
 from hopsight.localizer.evidence.places import BY_CHIP, ENTERING, LEAVING, side_at
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
-from hopsight.localizer.tuning import BACKGROUND, LEAST_EVENTS, WIDE_MARGIN
+from hopsight.localizer.inference.policed import may_be_a_policers, one_fits_a_policer
+from hopsight.localizer.tuning import BACKGROUND, GROSS_LOSS, LEAST_EVENTS, LOUD, WIDE_MARGIN
 from hopsight.topology.graph import NONE, UP, WAYS
 
 FAR_WORSE = 2.5  # derived: a link that loses less, against the others, cannot raise the rate enough for an update
@@ -73,14 +74,43 @@ def _could_lose_at(fault, hop):
     return hop["node"] == fault["node"] and hop["weights"][fault["mode"]] > 0.5
 
 
+@inner
+def _hop_at_switch(fault, row):
+    """The first of the row's visits to the switch at which such a fault could have lost it, or NONE."""
+    for at in near_hops(row):
+        if _could_lose_at(fault, row["path"][at]):
+            return at
+    return NONE
+
+
+@inner
+def _is_of_its_kind(fault, row, rate, limits):
+    """Whether no full queue, policer or fault far louder than that `rate` accounts for the loss."""
+    loss = row["loss"]
+    if loss["flags"] & (SILENT_HOST | HELD * (fault["pattern"] != QUEUE)) or row["explained"] > WIDE_MARGIN * rate:
+        return False
+    if fault["pattern"] != RANDOM:
+        return True
+    is_cut = one_fits_a_policer(loss) and loss["together"] > 1 + (rate > LOUD)  # more than chance takes
+    is_policed = rate < GROSS_LOSS / 2 and (is_cut or may_be_a_policers(limits, row))
+    return loss["together"] <= LEAST_EVENTS / 2 + WIDE_MARGIN * rate * loss["arrived"] and not is_policed
+
+
 @kernel
-def hops_at_switch(fault, rows):
-    """The first of each row's visits to the switch at which such a fault could have lost it."""
-    numbers = np.zeros(len(rows), np.int64)
+def lost_at_switch(fault, rows, since, tried_since, rate, limits):
+    """For each loss of its kind whose copies end just where such a fault anywhere in the switch would end them, the
+    number of that hop; otherwise NONE. `limits` are the policers' of IP-in-IP."""
+    numbers = np.full(len(rows), NONE)
     for number, row in enumerate(rows):
-        for at in range(row["hops"] - 1, -1, -1):
-            if _could_lose_at(fault, row["path"][at]):
-                numbers[number] = at
+        at = _hop_at_switch(fault, row)
+        is_there = at == row["seen_at"] + (fault["mode"] == EATEN) or row["loss"]["flags"] & CORRUPTED != 0
+        if (
+            is_there
+            and row["sent_by"] >= since
+            and row["at"] > tried_since
+            and _is_of_its_kind(fault, row, rate, limits)
+        ):
+            numbers[number] = at
     return numbers
 
 
@@ -125,7 +155,7 @@ def _may_be_later(fault, row, at):
 
 
 @kernel
-def count_losses(places, axes, fault, shared, rows, numbers, is_cut, is_below_policed, counts):
+def count_losses(places, axes, fault, shared, rows, numbers, limits, is_below_policed, counts):
     """Counts each row at the hop of that number, and returns the ENTRY of those that are in LOST. `shared` is the
     fault's `shared_stage`."""
     stage, entries, filled, damaged = axes[2], np.empty(len(rows), ENTRY), 0, 0
@@ -156,7 +186,9 @@ def count_losses(places, axes, fault, shared, rows, numbers, is_cut, is_below_po
             entry["sent_by"], entry["probes"], entry["events"] = row["sent_by"], loss["probes"], events
             entry["burst"] = row["sent_by"] // MOMENT_S if fault["pattern"] in (OUTAGE, QUEUE) else number
             entry["port"], entry["neighbour"] = hop["ports"][stage], hop["ports"][shared]
-            entry["is_cut"], entry["may_be_later"] = is_cut[number], _may_be_later(fault, row, numbers[number])
+            is_cut = one_fits_a_policer(loss) and loss["flags"] & TAIL != 0 and fault["pattern"] == OUTAGE
+            entry["is_cut"] = is_cut or may_be_a_policers(limits, row)
+            entry["may_be_later"] = _may_be_later(fault, row, numbers[number])
     return entries[:filled]
 
 

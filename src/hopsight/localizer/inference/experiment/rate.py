@@ -14,6 +14,7 @@ from hopsight.localizer.evidence.losses import take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, BY_WAY, SIDE, WAY, side_at
 from hopsight.localizer.inference.experiment.counting import (
     CLASS,
+    COUNTS,
     ENTRY,
     EVENTS,
     HERE,
@@ -62,62 +63,99 @@ class Rate(NamedTuple):
 
 def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
     """The fault's rate, or None if the table is too thin or cannot be trusted. `first_place` is its switch's."""
-    counts, losses = table.counts[:, :, HERE], take(table.losses, table.losses["cell"][:, PLACE] == HERE)
-    is_taken, (events, unsure) = _supposed(table, first_place), counts[[EVENTS, UNSURE]].sum(axis=1)
-    routed = np.zeros_like(is_taken)
-    routed[is_taken.any(axis=(1, 2, 3)), :, 0] = True
-    if losses["is_cut"].any() and events[routed].sum() >= LEAST_EVENTS:
-        is_taken = routed  # a policer may have taken some of the loopbacks
-    elif events[is_taken & ~routed].sum() >= 2 * LEAST_EVENTS and _went_unseen(losses):
-        is_taken = is_taken & ~routed
-    elif unsure[is_taken & routed].sum() >= 2 and not events[is_taken & routed].any():
-        is_taken = is_taken & ~routed  # their hosts may have lost all that they lost, so none of it was counted
-    if events[is_taken].sum() < LEAST_EVENTS - 1.5:
+    counts = np.ascontiguousarray(table.counts[:, :, HERE])
+    losses = take(table.losses, table.losses["cell"][:, PLACE] == HERE)
+    is_taken, events = _to_measure(counts, losses, _supposed(table, first_place))
+    if events < LEAST_EVENTS - 1.5:
         return None
-    counts = counts[[LOST, PROBES]]
-    lost, probed = np.ascontiguousarray(counts[:, :, is_taken])
+    lost, probed = (
+        counts[count].reshape(len(table.times), -1).compress(is_taken.ravel(), 1) for count in (LOST, PROBES)
+    )
     # The rows of heavy random loss are a sample, but their sum is not.
     weight = max(_samples(losses, is_taken) / lost.sum(), SMALL_SHARE * (table.fault["pattern"] == RANDOM))
     moments = _steady_moments(lost, probed, weight)
     earlier = lost[: moments.start], probed[: moments.start]
     before = _steady_moments(*earlier, weight) if earlier[0].any() else slice(0, 0)
     losses = take(losses, (moments.start <= losses["cell"][:, MOMENT]) & (losses["cell"][:, MOMENT] < moments.stop))
-    lost, probed = np.ascontiguousarray(counts[:, moments].sum(axis=1))
+    lost, probed = counts[LOST, moments].sum(axis=0), counts[PROBES, moments].sum(axis=0)
     probed = np.maximum(probed, lost)  # a run that no copy showed is not counted as having come
     is_taken = _without_milder(table.fault, lost, probed, is_taken, _samples(losses, is_taken))
     if not (samples := _samples(losses, is_taken)):
         return None
-    loss = Loss.measured(samples, samples * probed[is_taken].sum() / lost[is_taken].sum())
-    loss.lost, loss.of = (int((each * is_taken).sum(axis=0).round().sum()) for each in (lost, probed))  # as its arms
+    all_lost, all_probed, rounded, by_arm, by_moment = _added_up(counts, table.times, lost, probed, is_taken)
+    loss = Loss.measured(samples, samples * all_probed / all_lost)
+    loss.lost, loss.of = rounded  # as its arms
     is_unproved = loss.estimate > WIDE_MARGIN**2 * table.fault["rate"]
-    if is_unproved and loss.lost < SURE * table.counts[LOST, :, HERE].sum():
+    if is_unproved and loss.lost < SURE * counts[LOST].sum():
         return None  # its proof does not bear out that part of the table, which may lack probes
     is_new_outage = samples < 2 and losses["sent_by"][losses["probes"].argmax()] > table.times[-1] - RECENT_S
     if is_new_outage or len({*losses["cell"][:, MOMENT].tolist()}) == 1:
         loss.high = 1.0  # it may have begun only just then
-    lost, probed = (each[is_taken.any(axis=(1, 2, 3))].sum(axis=0).ravel().tolist() for each in (lost, probed))
     arms = [
         Arm(compares="rate", probes=_name(classes, *cell), lost=round(own), of=round(of))
-        for cell, own, of in zip(product(range(len(classes)), range(2), range(2)), lost, probed, strict=True)
+        for cell, (own, of) in zip(product(range(len(classes)), range(2), range(2)), by_arm.tolist(), strict=True)
         if round(of)
     ]
-    by_moment = np.concatenate([table.times[None], counts[:, :, is_taken].sum(axis=2)])
     steady, former = by_moment[:, moments], by_moment[:, before]
     return Rate(loss, arms, samples, table.times[moments.start], losses["sent_by"], steady, former)
 
 
 def warm_up() -> None:
     """Compiles the loops that only a table with losses needs."""
-    counts, is_taken = np.ones((WAYS, 1, 2, 2)), np.ones((WAYS, 1, 2, 2), bool)
+    counts, is_taken = np.ones((COUNTS, 1, WAYS, 1, 2, 2)), np.ones((WAYS, 1, 2, 2), bool)
     _steady_moments(np.ones((2, 2)), np.ones((2, 2)), 1.0)
-    _without_milder(new_fault(0), counts, counts, is_taken, _samples(np.zeros(0, ENTRY), is_taken))
+    _without_milder(new_fault(0), counts[0, 0], counts[0, 0], is_taken, _samples(np.zeros(0, ENTRY), is_taken))
+    _added_up(counts, np.zeros(1), counts[0, 0], counts[0, 0], is_taken)
 
 
-def _went_unseen(losses: np.ndarray) -> bool:
-    """Whether no copy shows the next hop of most routed ones, as where packets are sprayed. Any switch beyond may have
-    lost those, while a loopback's whole path is known."""
-    routed = losses[losses["cell"][:, LOOPED] == 0]
-    return bool(2 * routed["probes"] @ (routed["neighbour"] == NONE) > routed["probes"].sum())
+@kernel
+def _to_measure(counts, losses, supposed):
+    """The kinds of probe whose losses give the rate, and their events. Those are the `supposed` ones, unless only the
+    routed probes or only the loopbacks can be trusted."""
+    is_taken, is_on_way, (events, unsure) = supposed.copy(), np.zeros(WAYS, np.bool_), np.zeros((2, 2))  # by LOOPED
+    all_routed, is_any_cut, unseen = 0.0, False, 0.0
+    for kind in np.ndindex(supposed.shape):
+        is_on_way[kind[0]] |= supposed[kind]
+    for kind in np.ndindex(supposed.shape):
+        for moment in range(counts.shape[1] * is_on_way[kind[0]]):
+            events[kind[2]] += counts[(EVENTS, moment, *kind)] * supposed[kind]
+            unsure[kind[2]] += counts[(UNSURE, moment, *kind)] * supposed[kind]
+            all_routed += counts[(EVENTS, moment, *kind)] * (not kind[2])
+    for loss in losses:
+        is_any_cut |= loss["is_cut"]
+        unseen += (not loss["cell"][LOOPED]) * loss["probes"] * (1 if loss["neighbour"] == NONE else -1)
+    if is_any_cut and all_routed >= LEAST_EVENTS:  # a policer may have taken some of the loopbacks
+        for kind in np.ndindex(supposed.shape):
+            is_taken[kind] = is_on_way[kind[0]] and not kind[2]
+        return is_taken, all_routed
+    # Where packets are sprayed, no copy shows the next hop of most routed ones, so any switch beyond may have lost
+    # them. Or their hosts may have lost all that they lost, so that none of it was counted.
+    if (events[1] >= 2 * LEAST_EVENTS and unseen > 0) or (unsure[0] >= 2 and not events[0]):
+        is_taken[:, :, 0] = False
+        return is_taken, events[1]
+    return is_taken, events[0] + events[1]
+
+
+@kernel
+def _added_up(counts, times, lost, probed, is_taken):
+    """Of the kinds that are taken: all that were lost; all that were sent; and the same two, as a sum of whole numbers
+    for each arm. Then those two for each arm, on the ways that are taken; and for each moment, after its time."""
+    totals, is_on_way = np.zeros((lost[0].size, 2)), np.zeros(WAYS, np.bool_)
+    by_arm, by_moment = np.zeros_like(totals), np.zeros((3, len(times)))
+    for kind in np.ndindex(is_taken.shape):
+        is_on_way[kind[0]] |= is_taken[kind]
+    for number, kind in enumerate(np.ndindex(is_taken.shape)):
+        for column, count in enumerate((lost[kind], probed[kind])):
+            totals[number % len(totals), column] += count * is_taken[kind]
+            by_arm[number % len(totals), column] += count * is_on_way[kind[0]]
+        for moment in range(len(times) * is_taken[kind]):
+            by_moment[0, moment] = times[moment]
+            by_moment[1, moment] += counts[(LOST, moment, *kind)]
+            by_moment[2, moment] += counts[(PROBES, moment, *kind)]
+    rounded = 0, 0
+    for own, of in totals:
+        rounded = rounded[0] + round(own), rounded[1] + round(of)
+    return totals[:, 0].sum(), totals[:, 1].sum(), rounded, by_arm, by_moment
 
 
 def _name(classes: list[str], traffic: int, is_looped: int, is_large: int) -> str:
