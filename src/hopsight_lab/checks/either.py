@@ -6,9 +6,10 @@ from typing import Any
 
 from hopsight.base.records import Cause
 from hopsight_lab.checks.limits import AFTERMATH_S
-from hopsight_lab.record.record import Alert, Episode, Record
+from hopsight_lab.record.record import NULL, Alert, Episode, Leg, Record
 
 NEARLY_EVERYTHING = 0.95  # a queue that drops no more than this while it is full can be told from an outage
+BOTH_WAYS = 2  # egress copies of a probe and its reply, at a switch that copies all that leaves it
 TOGETHER_S = 2.0  # two causes that begin further apart than this can be told from one
 
 
@@ -40,7 +41,7 @@ def is_total(fault: Episode[Any]) -> bool:
 
 def _at_other_switches(record: Record, alert: Alert, cause: Cause) -> list[Episode[Any]]:
     """The events that make a cause true though they are not the alert's switch's own: every link that it lists is dead
-    or shut; or a twin began to lose just as that switch fell silent."""
+    or shut; or that switch went off just as a twin died, or began to lose where no loopback can tell the two apart."""
     layout, switch, others = record.layout, alert.switch, {*cause.switches} - {alert.switch}
     faults, shut = _lately([*record.faults], alert), _lately(record.of_kind("link_down"), alert)
     if alert.peer or alert.is_of_group:
@@ -48,14 +49,27 @@ def _at_other_switches(record: Record, alert: Alert, cause: Cause) -> list[Episo
     if cause.kind == "link":
         dead = _on_each_link([*filter(is_total, faults), *shut], switch, others)
         return dead * any(episode in faults for episode in dead)
-    if cause.kind == "switched_off" and _is_under_top(record, switch):
+    if cause.kind == "switched_off" and layout.tier_of(switch) == "tor" and _is_under_top(record, switch):
         uppers = {near for near in layout.neighbours(switch) if layout.number[near] < layout.number[switch]}
         return _on_each_link(shut, switch, uppers)
     if cause.kind == "fault" and switch not in cause.switches:
-        silences = _lately([*record.of_kind("switch_off"), *record.mirrors_off], alert)
-        pairs = product((it for it in silences if switch in it.switches), (it for it in faults if it.switches & others))
+        silences = (it for it in _lately(record.of_kind("switch_off"), alert) if switch in it.switches)
+        twins, lacks_loopbacks = others & twins_of(record, switch), _without_loopbacks(record) >= {switch}
+        pairs = product(silences, (it for it in faults if it.switches & twins and (lacks_loopbacks or is_total(it))))
         return next(([off, fault] for off, fault in pairs if abs(off.start - fault.start) <= TOGETHER_S), [])
     return []
+
+
+def twins_of(record: Record, switch: str) -> set[str]:
+    """The switches of its tier with which it shares a neighbour, and so traffic."""
+    layout = record.layout
+    return {name for name in layout.around(layout.neighbours(switch)) if layout.tier_of(name) == layout.tier_of(switch)}
+
+
+def _without_loopbacks(record: Record) -> set[str]:
+    """The switches that limit IP-in-IP, and those below them."""
+    limited = _places(record.of_kind("decap_limit"))
+    return limited.union(*map(record.layout.below, limited))
 
 
 def _on_each_link(episodes: list[Episode[Any]], switch: str, peers: set[str]) -> list[Episode[Any]]:
@@ -65,9 +79,11 @@ def _on_each_link(episodes: list[Episode[Any]], switch: str, peers: set[str]) ->
 
 
 def _is_under_top(record: Record, switch: str) -> bool:
-    """Whether the switch links to a top one. Probes for such a switch, when it is off, are dropped at the top: just
-    where they would die if it were dead."""
-    return bool({*next(iter(record.layout.tiers.values()))}.intersection(record.layout.neighbours(switch)))
+    """Whether the switch links to a top one that makes no copy of what it sends down. Probes for such a switch, when it
+    is off, are dropped at the top: just where they would die if it were dead."""
+    tier, tops = next(iter(record.layout.tiers.items()))
+    is_unseen = record.scenario.fabric.egress_copies(tier) < BOTH_WAYS
+    return is_unseen and not {*tops}.isdisjoint(record.layout.neighbours(switch))
 
 
 def _cuts_of_its_prober(record: Record, cause: Cause) -> list[Episode[Any]]:
@@ -83,29 +99,31 @@ def _needed_for(record: Record, alert: Alert, cause: Cause) -> list[list[Episode
     """One event of each list. Hosts that answer late are not silent."""
     racks = [it for it in record.of_kind("host_off", "host_down", "host_firewall", "host_stall") if it.spec.rack]
     silent = [it for it in racks if it.spec.share == 1 and (it.spec.kind != "host_stall" or it.spec.drop == 1)]
-    limited = _places(record.of_kind("decap_limit"))
     is_under_top = all(_is_under_top(record, name) for name in cause.switches)
     is_under_top |= {*cause.switches} <= record.layout.only_switch_of.keys()  # whose prober has no other way to send
     is_under_top |= all(
         name in record.layout.number and not record.layout.neighbours(name) for name in cause.switches
     )  # nor has that of a bare rail
     # Loopbacks need no host, so they show a ToR to be alive unless it or a switch above it stops them.
-    lacks_loopbacks = {*cause.switches} <= limited.union(*map(record.layout.below, limited))
+    lacks_loopbacks = {*cause.switches} <= _without_loopbacks(record)
     lacks_loopbacks &= {*cause.switches} <= _places(_unanswering(record))  # and so does a reply from its processor
     return {
         "rack_off": [[it for it in record.of_kind("host_off") if it in silent and it.spec.eats_mirror]],
         "switched_off": [record.of_kind("switch_off")] * is_under_top,
         "hosts_and_mirror": [silent, record.mirrors_off] * lacks_loopbacks,
         "hosts_and_ip_in_ip": [silent, [it for it in record.of_kind("decap_limit") if not it.spec.per_second]],
-        "full_queue": [[it for it in record.of_kind("congestion") if _is_like_a_fault(it, alert)]],
+        "full_queue": [[it for it in record.of_kind("congestion") if _is_like_a_fault(record, it)]],
     }.get(cause.kind, [])
 
 
-def _is_like_a_fault(congestion: Episode[Any], alert: Alert) -> bool:
-    """A queue that drops nearly everything, or that is always full and drops only replies, as one with WRED does."""
-    spec, takes_only_replies = congestion.spec, all(probe.leg == "reply" for probe in alert.evidence)
-    is_like_wred = spec.rate == spec.drop and takes_only_replies
-    return spec.drop > NEARLY_EVERYTHING or is_like_wred
+def _is_like_a_fault(record: Record, congestion: Episode[Any]) -> bool:
+    """A queue that drops nearly everything; or one that is always full and that, by the wire, dropped only the hosts'
+    replies, as one with WRED does."""
+    spec, wire = congestion.spec, record.wire
+    if spec.drop > NEARLY_EVERYTHING or spec.rate != spec.drop:
+        return bool(spec.drop > NEARLY_EVERYTHING)
+    dropped = wire.harmed & (wire.event == congestion.index)
+    return bool(((wire.leg[dropped] == Leg.reply) & (wire.nic[dropped] != NULL)).all())
 
 
 def _unanswering(record: Record) -> list[Episode[Any]]:

@@ -2,12 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import groupby
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from hopsight_lab.checks.downtime import Downtime
-from hopsight_lab.checks.either import TOGETHER_S, is_total
+from hopsight_lab.checks.either import TOGETHER_S, is_total, twins_of
 from hopsight_lab.checks.limits import CRITICAL_RATE, EDGE_S, NOTICE_S
 from hopsight_lab.network.churn import listed_elsewhere
 from hopsight_lab.network.clos import topology_of
@@ -44,6 +45,8 @@ def notices_true(record: Record) -> Iterator[str]:
         made_true = (_plainly_true if record.is_strict else _made_true)(record, episode)
         for notice in made_true | ({("blind", "")} if _stops_all_probes(record, episode) else set()):
             spans[notice].append((start, downtime.news_until(episode.end)))
+    for notice, start, end in _for_unlisted_faults(record):
+        spans[notice].append((start, downtime.news_until(end)))
     for tor, start, end in listed_elsewhere(record.scenario):
         spans["host_moved", tor].append((start, downtime.news_until(end)))
     always = {("host_moved", tor) for tor in record.misplaced_racks}
@@ -71,11 +74,34 @@ def notices_in_time(record: Record) -> Iterator[str]:
             yield f"{wanted} came {when}, for {owed.what}"
 
 
+def _for_unlisted_faults(record: Record) -> Iterator[tuple[Notice, float, float]]:
+    """While a faulty switch is missing from the topology, its loss can be put only near its twins."""
+    for fault in record.faults:
+        for lacks, readings in groupby(record.coverage, lambda reading, it=fault: it.spec.switch in reading.unlisted):
+            times = [reading.seen_at for reading in readings]
+            if lacks and (start := max(times[0], fault.start)) <= (end := min(times[-1], fault.end)):
+                yield from ((("ambiguous_loss", twin), start, end) for twin in twins_of(record, fault.spec.switch))
+
+
+def _may_blind(record: Record, failure: Episode[Any]) -> bool:
+    """Whether a failure of nodes can leave switches unwatched. That of probers does only if it leaves some fabric with
+    none."""
+    if not all(node.startswith("prober") for node in failure.nodes):
+        return True
+    meanwhile = [it for it in record.episodes if it.start < failure.end and failure.start < it.end]
+    out = {node for it in meanwhile for node in it.nodes}
+    out |= {it.spec.prober for it in meanwhile if it.spec.kind == "prober_loss" and it.spec.rate == 1}
+    everywhere = [name for name in record.scenario.cluster.names() if name.startswith("prober")]
+    return any(out.issuperset(probers) for probers in (everywhere, *(own for own, _ in record.layout.fabrics)))
+
+
 def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
     spec, layout = episode.spec, record.layout
-    if spec.kind == "cut" and spec.peers == "lab":  # a prober that is cut off from the fabric loses every probe
-        return {("blind", ""), *(("prober_loss", node) for node in episode.nodes if node.startswith("prober"))}
-    if episode.nodes or _stops_all_copies(record, episode):
+    if episode.nodes:  # a prober that is cut off from the fabric loses every probe
+        cut = episode.nodes if spec.kind == "cut" and spec.peers == "lab" else ()
+        losing = {("prober_loss", node) for node in cut if node.startswith("prober")}
+        return losing | ({("blind", "")} if _may_blind(record, episode) else set())
+    if _stops_all_copies(record, episode):
         return {("blind", "")}
     if spec.kind == "prober_loss":
         return {("prober_loss", spec.prober)}
@@ -97,9 +123,6 @@ def _made_true(record: Record, episode: Episode[Any]) -> set[Notice]:
     notices = {(kind, end) for kind in own for end in (episode.ends if spec.kind == "link_down" else episode.switches)}
     notices |= {(kind, switch) for kind in beside for switch in near}
     notices |= {("unreachable", switch) for switch in _cut_off_by(record, episode)}
-    if episode in record.faults:  # such a notice names the other switch too
-        is_unlisted = any(spec.switch in reading.unlisted for reading in record.coverage)
-        notices |= {("ambiguous_loss", twin) for twin in _twins(record, spec.switch) if is_unlisted}
     if episode in record.faults and is_total(episode):
         notices |= {("ambiguous_loss", twin) for twin in _twins_that_are_off(record, episode)}
     if spec.kind == "congestion" and spec.queue_ms >= LONG_QUEUE_MS:
@@ -158,12 +181,7 @@ def _twins_that_are_off(record: Record, fault: Fault) -> set[str]:
     one."""
     off = record.of_kind("switch_off")
     off_then = {name for other in off if abs(other.start - fault.start) <= TOGETHER_S for name in other.switches}
-    return off_then & _twins(record, fault.spec.switch)
-
-
-def _twins(record: Record, switch: str) -> set[str]:
-    layout = record.layout
-    return {name for name in layout.around(layout.neighbours(switch)) if layout.tier_of(name) == layout.tier_of(switch)}
+    return off_then & twins_of(record, fault.spec.switch)
 
 
 def _spares_other_ports(record: Record, firewall: Episode[Any]) -> bool:

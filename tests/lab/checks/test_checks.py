@@ -541,6 +541,24 @@ def test_a_condition_gets_its_notice_in_time_and_only_then(kind, fields, notice,
     assert (not complaints(record, "notices_in_time"), not complaints(record, "notices_true")) == (in_time, true)
 
 
+@pytest.mark.parametrize(("failed", "is_true"), [(["prober-0"], False), (["prober-0", "prober-1"], True)])
+def test_a_failed_prober_makes_hopsight_blind_only_if_it_was_the_last(failed, is_true):
+    record = sound_record()
+    for node in failed:
+        change(record.episodes, happen(record, "kill", process=node), nodes=(node,))
+    notify(record, "blind", "", 40)
+    assert (not complaints(record, "notices_true")) == is_true
+
+
+@pytest.mark.parametrize(("unlisted_at", "is_true"), [(10, True), (70, False)])
+def test_a_twins_loss_is_ambiguous_only_while_the_faulty_switch_is_unlisted(unlisted_at, is_true):
+    change((record := sound_record()).coverage, unlisted_at, unlisted=frozenset([LEAF]))
+    alter(record, switch=LEAF)
+    change(record.episodes, 0, switches=frozenset([LEAF]))
+    notify(record, "ambiguous_loss", "leaf-0-1", 10)
+    assert (not complaints(record, "notices_true")) == is_true
+
+
 @pytest.mark.parametrize(("failed", "excused"), [(["store-0"], False), (["store-0", "store-2"], True)])
 def test_only_the_loss_of_the_quorum_excuses_lateness(failed, excused):
     record = sound_record()
