@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import groupby
+from operator import itemgetter
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -77,8 +78,9 @@ def notices_in_time(record: Record) -> Iterator[str]:
 def _for_unlisted_faults(record: Record) -> Iterator[tuple[Notice, float, float]]:
     """While a faulty switch is missing from the topology, its loss can be put only near its twins."""
     for fault in record.faults:
-        for lacks, readings in groupby(record.coverage, lambda reading, it=fault: it.spec.switch in reading.unlisted):
-            times = [reading.seen_at for reading in readings]
+        listings = ((fault.spec.switch in reading.unlisted, reading.seen_at) for reading in record.coverage)
+        for lacks, readings in groupby(listings, itemgetter(0)):
+            times = [seen_at for _, seen_at in readings]
             if lacks and (start := max(times[0], fault.start)) <= (end := min(times[-1], fault.end)):
                 yield from ((("ambiguous_loss", twin), start, end) for twin in twins_of(record, fault.spec.switch))
 
