@@ -18,6 +18,7 @@ from hopsight.notify.notifier import Undelivered
 from hopsight.notify.posted import FAULT, as_resolved
 from hopsight.repair.held_back import Holds
 from hopsight.repair.keeper import RepairKeeper
+from hopsight.stand_in.stand_in import FRESH_S
 from tests.api import test_standing_in as standing
 from tests.notify.test_last_known import TOR, Node, site, unconfirmed
 from tests.repair.conftest import Scene
@@ -79,6 +80,22 @@ def test_one_loan_that_waited_through_a_pause_pages_no_old_alert(tmp_path, monke
     monkeypatch.setattr(time, "monotonic", lambda: began_at + 40)
     node.ask(stamp="stamp", last_batch=(MAX_BATCH, 9, ""), most_read=0)
     assert node.stand_in.is_lending and not node.pages()
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "this node was stopped", "another node had the ledger"])
+def test_with_nothing_lent_an_open_alert_is_paged_when_the_peer_is_back(site, meanwhile):
+    site.run(3, node := Node(site), other := Node(site, hears_unconfirmed=False))
+    site.has_quorum = site.is_peer_up = False
+    fresh_until = unconfirmed(site).at + FRESH_S
+    node.stand_in.is_current, node.stand_in.fresh_until = lambda _: site.now < fresh_until, lambda _: fresh_until
+    node.stand_in.has_read_the_most = False
+    site.run(20, node)
+    site.run(20, *[node] * (meanwhile != "this node was stopped"))
+    site.is_peer_up, node.is_cut_off = True, True
+    site.has_quorum = meanwhile == "another node had the ledger"
+    site.run(1, *[other] * site.has_quorum)
+    site.run(3, node)
+    assert site.pages() == ["firing"] * (meanwhile == "nothing")
 
 
 def test_an_alerts_end_is_no_sign_that_nobody_has_given_its_all_clear(tmp_path, monkeypatch):

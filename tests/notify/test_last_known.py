@@ -286,7 +286,7 @@ def test_gnmi_reviews_the_unconfirmed_alerts_too():
     scene, reviewed = Scene(), []
     scene.alert(TOR)
     tracker = SimpleNamespace(fabric=scene.fabric, alerts=AlertState(), picture=lambda: scene.picture)
-    config = SimpleNamespace(probing=Probing(), repair=SimpleNamespace(prometheus=None))
+    config = SimpleNamespace(probing=Probing(), repair=SimpleNamespace(prometheus=None), apis={})
     gnmi = SimpleNamespace(feed=None, review_power=lambda alerts, *_: reviewed.extend(alerts.open))
     ledger = SimpleNamespace(etcd=None, known_works=None)
     keeper.RepairKeeper(config, ledger, tracker, "api-0", gnmi, lambda: scene.alerts)._review_power()

@@ -32,6 +32,7 @@ from hopsight.repair.gnmi.watch import SwitchWatch
 from hopsight.repair.keeper import RepairKeeper
 from hopsight.security import tls
 from hopsight.security.expiry import expiry_times
+from hopsight.stand_in.handed_on import HandedOn
 from hopsight.stand_in.stand_in import StandIn
 from hopsight.status.fabrics import Fabrics
 from hopsight.status.tracker import Tracker
@@ -83,9 +84,11 @@ def run(config: Config, name: str) -> None:
         history = stack.enter_context(closing(History(config, ledger)))
         tracker = Tracker(config, topology.fabric, ledger, history, Fabrics(config, ledger.etcd, topology), expiries)
         gnmi = SwitchWatch(config.gnmi, tracker.fabric) if config.gnmi else None
-        stand_in = StandIn(config, name, ledger, tracker)
+        stand_in = StandIn(config, name, ledger, tracker, HandedOn.of(config, name))
         repairs = RepairKeeper(config, ledger, tracker, name, gnmi, stand_in.alerts)
         repairs.relapses.hand_over = repairs.restored.hand_over = stand_in.hand_over
+        if gnmi:
+            gnmi.clean_s = stand_in.clean_s
         notifiers, warners = notifiers_for(config, name, ledger, history, tracker, repairs, stand_in)
         in_loop = AlertFeed(history), OutcomeFeed(history, len(config.probers))
         archiving = archiver.start(config, ledger, name)

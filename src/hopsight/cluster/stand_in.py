@@ -19,7 +19,18 @@ from pydantic import BaseModel, Field
 from hopsight.base.config import Config
 from hopsight.base.controls import Controls
 from hopsight.base.inputs import BadInput
-from hopsight.base.records import MAX_BATCH, AlertEvent, Fenced, Intent, Maintenance, Owner, batch_id, epoch_of
+from hopsight.base.records import (
+    MAX_BATCH,
+    AlertEvent,
+    Coverage,
+    Fenced,
+    Intent,
+    Maintenance,
+    Owner,
+    Publication,
+    batch_id,
+    epoch_of,
+)
 from hopsight.cluster.liveness import LedgerContact
 from hopsight.ledger import admission, epochs, lent
 from hopsight.ledger.alerts import unconfirmed
@@ -45,6 +56,7 @@ class Asked(BaseModel):
     last_batch: tuple[int, int, str] | None = Field(None, description="its ID, its capacity and its plan in hex")
     spent: dict[int, int] = Field({}, description="of earlier batches that have ended, how many IDs each has used")
     most_read: int | None = Field(None, description="with a batch: the largest `read_to` of all api nodes just now")
+    have_all_restarted: bool = Field(False, description="with a batch: every api node has just said `has_restarted`")
     event: AlertEvent | None = None
     seqs: dict[str, int] = Field({}, description="of each switch, the last unconfirmed event that the asker has")
     is_starting: bool = Field(False, description="it only wants the events, whether or not the node stands in")
@@ -53,6 +65,7 @@ class Asked(BaseModel):
     is_admitted: bool = Field(False, description="the first api node has taken the event")
     about: list[str] = Field([], description="the switches whose last alerts the asker wants")
     confirmed: list[AlertEvent] = Field([], description="the newest that the asker knows of those switches")
+    clean_s: dict[str, float] = Field({}, description="of the asker's newest view, which the ledger may not get")
     works_at: Moment | None = Field(None, description="of the asker's maintenance, if it wants any newer")
     works: WorksReading | None = Field(None, description="the asker's, if that is newer than the node's")
 
@@ -64,6 +77,7 @@ class Answer(BaseModel):
     at: float | None = Field(None, description="by the node's own monotonic clock")
     confirmed: list[AlertEvent] = Field([], description="an `outline` of each alert that was asked `about`, as read")
     read_to: int | None = Field(None, description="how many of the feed's events the node has read")
+    has_restarted: bool = Field(False, description="it has not read the ledger since, and so gives no `read_to`")
     works_at: Moment | None = None
     works: WorksReading | None = Field(None, description="the node's, if that is newer than the asker's")
 
@@ -141,7 +155,8 @@ class LedgerOrStandIn:
             it for it in range(first, first + how_many * MAX_BATCH, MAX_BATCH) if epoch_of(it) == epoch_of(first)
         ]
         self._next_batch = after if epoch_of(after := batches[-1] + MAX_BATCH) == epoch_of(first) else None
-        self._ask_all(stamp=stamp, last_batch=(batches[-1], capacity, plan.hex()), spent=spent, most_read=most_read)
+        of_all = {"most_read": most_read, "have_all_restarted": all(answer.has_restarted for answer in answers)}
+        self._ask_all(stamp=stamp, last_batch=(batches[-1], capacity, plan.hex()), spent=spent, **of_all)
         return batches
 
     # For a localizer
@@ -154,6 +169,13 @@ class LedgerOrStandIn:
                 raise LedgerUnavailable("the api nodes stand in for the ledger, and have not told of its maintenance")
             return [work for work in self._works.in_force() if not work.peer]
         return self._ledger.maintenance()
+
+    def publish_coverage(self, view: Coverage, owner: Owner | None = None) -> Publication:
+        """While the api nodes stand in, they are also told which open alerts have stopped losing. A page that gNMI
+        holds back depends on that."""
+        if self._unconfirmed is not None and view.clean_s:
+            self._ask_some(self._config.api_urls, clean_s=view.clean_s)
+        return self._ledger.publish_coverage(view, owner)
 
     def latest_alerts(self) -> dict[str, AlertEvent]:
         if self._unconfirmed is not None:

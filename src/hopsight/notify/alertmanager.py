@@ -299,7 +299,11 @@ class AlertmanagerNotifier(PeerNotifier):
 
     def _look(self) -> tuple[list[Posted], float]:
         """Reads the peer, and notes what that shows of it and of the other nodes."""
-        held, peer_now = self._read_peer()
+        try:
+            held, peer_now = self._read_peer()
+        finally:
+            if self._known:
+                self._known.note_step(time.monotonic())
         if self._known:
             self._known.note_sight(time.monotonic() - self._health.unseen_s(held, peer_now))
         self._restarts.note(held, peer_now, self._started_at)

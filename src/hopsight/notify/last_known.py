@@ -11,7 +11,7 @@ from collections.abc import Container, Iterator
 from hopsight.ledger.alerts.state import CLAIMS, Alert, AlertState
 from hopsight.notify.pages import Pages
 from hopsight.notify.posted import Key, key_of
-from hopsight.stand_in.stand_in import StandIn
+from hopsight.stand_in.stand_in import FRESH_S, StandIn
 from hopsight.status.coverage import STALE_AFTER_S
 from hopsight.status.tracker import Tracker
 
@@ -25,6 +25,7 @@ class LastKnown:
         self._tracker, self._stand_in = tracker, stand_in
         self._failed_at = -math.inf  # the notifier's last call to the ledger that failed
         self._any_saw_at = -math.inf  # by the peer's heartbeats
+        self._awake_since, self._stepped_at = math.inf, -math.inf  # the notifier's steps have had no break since
 
     @property
     def is_ledger_there(self) -> bool:
@@ -34,6 +35,11 @@ class LastKnown:
     def note_failure(self, now: float) -> None:
         self._failed_at = now
 
+    def note_step(self, now: float) -> None:
+        """Call it after each try to read the peer, whether or not that answers."""
+        self._awake_since = self._awake_since if now < self._stepped_at + FRESH_S else now
+        self._stepped_at = now
+
     def note_sight(self, saw_at: float) -> None:
         self._any_saw_at = max(self._any_saw_at, saw_at)
 
@@ -42,15 +48,22 @@ class LastKnown:
         return self._stand_in.alerts() if self._stand_in.knows_the_past else NOTHING
 
     def unconfirmed(self, pages: Pages, ended_there: Container[Key] = ()) -> Iterator[Alert]:
-        """The alerts, open or ended, whose last page is for an unconfirmed event that no node can have overtaken."""
+        """The alerts, open or ended, whose last page is for an unconfirmed event that no node has overtaken."""
         claims = self._claims()
         for switch in {switch for switch, _ in claims}:
             is_current = self._stand_in.is_current(switch)
             for alert in pages.alerts.alerts_of(switch):
-                is_known = is_current or (alert.state != "resolved" and self._stand_in.has_read_the_most)
+                is_known = is_current or (alert.state != "resolved" and self._shows_no_end(switch))
                 is_unconfirmed = (switch, alert.raised.seq) in claims
                 if is_known and is_unconfirmed and key_of(pages.last_of(alert)) not in ended_there:
                     yield alert
+
+    def _shows_no_end(self, switch: str) -> bool:
+        """Whether there is no sign that another node has ended the switch's unconfirmed alert. One with the ledger
+        would have left a heartbeat, which this node can have missed only if it was stopped or cut off."""
+        if self._stand_in.has_read_the_most:
+            return True
+        return max(self._awake_since, self._any_saw_at) < self._stand_in.fresh_until(switch)
 
     def confirmed(self, pages: Pages, ended_there: Container[Key]) -> Iterator[Alert]:
         """The open alerts whose last page the ledger has confirmed, and the peer lacks."""

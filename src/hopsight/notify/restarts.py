@@ -44,12 +44,13 @@ class Restarts:
     def begin(self, alerts: AlertState) -> bool:
         """Starts afresh if the heartbeat or the ledger's generation is another. True if the heartbeat is.
 
-        At a node's own start that is so only if the peer has none, since whoever began it has told the peer all.
+        At a node's own start that is so only if the peer has none, since whoever began it has told the peer all. Nor is
+        it so for the heartbeat that follows none, since the peer was told all when it had none.
         """
         told, before = (self._read[0], alerts.lineage.current.id), self._told
         if told != before:
             self._told, self._cleared = told, {}
-        return told[0] != before[0] if before else not told[0]
+        return told[0] != before[0] != "" if before else not told[0]
 
     def to_close(self, pages: Pages, are_open: set[Key]) -> Iterator[tuple[Alert, LabelSet]]:
         """The pages that the peer had before it restarted and that have ended since, unless another node has had time

@@ -72,7 +72,7 @@ class RepairKeeper:
         self._etcd, self._tracker, self._node = ledger.etcd, tracker, node
         self.relapses, self._probing = Relapses(ledger, tracker), config.probing
         self._timeline, self.label_store = TimelineStore(ledger.etcd, self._identities), LabelStore(ledger.etcd)
-        self.restored = RestoredAlerts(ledger, tracker)
+        self.restored = RestoredAlerts(ledger, tracker, node, config.apis)
         self.recorder, self.delays = Recorder(self._timeline), Delays.of(config.probing, tracker.fabric)
         self.slow_racks = SlowRacks(self.delays.classes)
         self.first_labels, self.forget_labels = partial(first_labels, ledger.etcd), partial(forget_labels, ledger.etcd)

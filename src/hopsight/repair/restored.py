@@ -1,11 +1,13 @@
 """Pages again for an alert that a restore has brought back, once its fault is found, unless it never ended.
 
 Its resolution may be among the lost writes. Its receivers then hold it for over, and its acknowledgement was for an
-earlier fault. Only a node that followed the ledger until the loss can rule that out, and it notes so for the others.
+earlier fault. Receivers hear of an end only from an api node, so it takes all of those to rule that out: one that saw
+no end may have been cut off before it. Each that ran across the loss, and saw none, notes so in the ledger.
 """
 
+import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from hopsight.ledger import keys
 from hopsight.ledger.alerts.state import FOUND_AGAIN, Alert, AlertState
@@ -15,16 +17,18 @@ from hopsight.ledger.rollback import in_generation
 from hopsight.status.tracker import Tracker
 
 LOOK_S = 0.25  # chosen: a page waits for the next look, which reads nothing unless there is such an alert
+OTHERS_S = 8.0  # chosen: for the other nodes to find the restored ledger; several tries, and under the 10 s for a page
 
 
 class RestoredAlerts:
     """Every api node runs one, on one thread. They agree through the ledger, so an alert pages again once."""
 
-    def __init__(self, ledger: Ledger, tracker: Tracker) -> None:
-        self._ledger, self._tracker = ledger, tracker
+    def __init__(self, ledger: Ledger, tracker: Tracker, node: str, apis: Iterable[str]) -> None:
+        self._ledger, self._tracker, self._node, self._apis = ledger, tracker, node, {node, *apis}
         self.hand_over: Callable[[str], None] = lambda switch: None  # see `StandIn.hand_over`
         self._lasted: set[tuple[int, str]] = set()  # each switch after the ID of the loss that its alert outlasted
         self._refused: set[tuple[int, str]] = set()  # the ledger has refused their new page, as in maintenance
+        self._noted_at: dict[tuple[int, str], float] = {}  # when this node noted that it saw no end
 
     def keep_their_page(self, alerts: AlertState) -> set[str]:
         """The switches whose restored alert is not about to get a new page. Thread-safe."""
@@ -35,16 +39,28 @@ class RestoredAlerts:
         alerts = self._tracker.alerts
         before, loss = self._tracker.before_going_back or AlertState(), _last_loss(alerts)
         for switch in sorted(alerts.restored() - {switch for each, switch in self._lasted if each == loss}):
-            key, has_ended = keys.named(keys.OUTLASTED, switch), _has_ended(alerts.last[switch], before)
-            if not has_ended and self._saw_it_last(alerts.last[switch], before):
-                self._ledger.etcd.txn([in_generation(alerts.lineage.current.id)], [put(key, keys.checked_digits(loss))])
-                self._lasted |= {(loss, switch)}
-            elif switch not in self._tracker.picture().standing:
+            has_ended = _has_ended(alerts.last[switch], before)
+            if (
+                not has_ended
+                and (loss, switch) not in self._noted_at
+                and self._saw_it_last(alerts.last[switch], before)
+            ):
+                note = put(_key(switch, self._node), keys.checked_digits(loss))
+                self._ledger.etcd.txn([in_generation(alerts.lineage.current.id)], [note])
+                self._noted_at[loss, switch] = time.monotonic()
+            awaits_others = time.monotonic() < self._noted_at.get((loss, switch), -math.inf) + OTHERS_S
+            if not (awaits_others or switch in self._tracker.picture().standing):
                 continue
-            elif not has_ended and keys.number_held(*self._ledger.etcd.read(get(key))) == loss:
+            if not has_ended and self._did_all_see_it_last(switch, loss):
                 self._lasted |= {(loss, switch)}
+            elif awaits_others:
+                continue
             elif not self._page(alerts, switch) and switch in self._tracker.confirmed_alerts().restored():
                 self._refused |= {(loss, switch)}
+
+    def _did_all_see_it_last(self, switch: str, loss: int) -> bool:
+        notes = self._ledger.etcd.read(*(get(_key(switch, node)) for node in self._apis))
+        return all(keys.number_held(note) == loss for note in notes)
 
     def _saw_it_last(self, alert: Alert, before: AlertState) -> bool:
         """Whether this node knew the alert just before the loss, with no doubt left from an earlier one."""
@@ -58,6 +74,10 @@ class RestoredAlerts:
         event = alert.claim.model_copy(update=update | {"page": max(alert.claim.page, 1) + 1, "grew": "relapse"})
         self.hand_over(switch)
         return self._ledger.append_alert(event, alerts.lineage.current.id, is_rise=True) is True
+
+
+def _key(switch: str, node: str) -> bytes:
+    return keys.named(keys.OUTLASTED, f"{switch} {node}")
 
 
 def _has_ended(alert: Alert, before: AlertState) -> bool:

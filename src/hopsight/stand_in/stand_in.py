@@ -1,7 +1,8 @@
 """Takes probers' batches and localizers' alerts while this node has no ledger, and hands them to it afterwards.
 
-It stands in only if it has read the ledger since it started, and since it was last asked to restrict the probes. So a
-pause that was confirmed here, or only asked for, stops every prober: each needs the word of all api nodes.
+It stands in only if it has read the ledger since it was last asked to restrict the probes. So a pause that was
+confirmed here, or only asked for, stops every prober: each needs the word of all api nodes. That reading may be from
+before a restart: see `handed_on`.
 """
 
 import math
@@ -21,15 +22,18 @@ from hopsight.ledger import admission, lent
 from hopsight.ledger.alerts import unconfirmed
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.ledger.client import Ledger, LedgerUnavailable
+from hopsight.ledger.repairs.known_works import NEVER
+from hopsight.stand_in.handed_on import HandedOn, Knowledge
 from hopsight.stand_in.known_alerts import KnownAlerts, follows
 from hopsight.stand_in.log import Entry, StandInLog
-from hopsight.status.tracker import Tracker
+from hopsight.status.tracker import LastRead, Tracker
 from hopsight.status.wording import listed
 
 HAND_OVER_S = 0.25  # chosen: between two groups of batches, so that the analyzers can seal each before it is given up
 MOST_EVENTS = 20_000  # chosen: more than an alert for each switch of a large fleet
 LENDING_S = 3.0  # derived: a prober borrows twice a second, and waits 2 s for the ledger after a refusal
 STEADY_S = 2.0  # chosen: of loans. The first ones may have waited through a pause, with old news
+TOLD_S = 1.5  # derived: several of gNMI's reviews; after that, a view from the ledger is at least as new
 FRESH_S = 10.0  # derived: no alert gets its all-clear so soon after a claim
 
 log = structlog.get_logger()
@@ -38,15 +42,23 @@ log = structlog.get_logger()
 class StandIn:
     """One api node's stand-in for the ledger. Thread-safe."""
 
-    def __init__(self, config: Config, node: str, ledger: Ledger, tracker: Tracker) -> None:
+    def __init__(
+        self, config: Config, node: str, ledger: Ledger, tracker: Tracker, handed_on: HandedOn | None = None
+    ) -> None:
         self._apis, self._ledger, self._tracker = sorted(config.apis), ledger, tracker
         self._log = StandInLog(config.state_dir / node / "without-the-ledger")
         self._changes, self._changed_at, self._lent_at = 0, -math.inf, -math.inf
         self._lending_since, self._taken_at = -math.inf, dict[str, float]()  # without a break; each switch's last claim
         self._most_read: int | None = None  # as in `Asked`, at the last loan
+        self._clean_s: dict[str, tuple[float, float]] = {}  # as in `Asked`, each with when it came
         self._known, self._works = KnownAlerts(), ledger.known_works
         self._handed = 0  # how many of the log's events this node has offered to the ledger
         self._lock, self._stopped = threading.RLock(), threading.Event()
+        self._handed_on, self._have_all_restarted = handed_on, False  # as in `Asked`, at the last loan
+        self._inherited = handed_on.take() if handed_on else None
+        self._inherited_alerts = self._inherited.alerts if self._inherited else AlertState()
+        if self._inherited and (works := self._inherited.works_now):
+            self._works.learn(works)
 
     def start(self) -> None:
         threading.Thread(target=self._run, name="stand-in", daemon=True).start()
@@ -83,8 +95,37 @@ class StandIn:
 
     @property
     def knows_the_past(self) -> bool:
-        """False at a node that has not read the ledger since it started. Its pages would lack labels."""
-        return self._tracker.has_ledger or self._tracker.last_before_outage is not None
+        """False at a node that has not read the ledger since it started, since its pages would lack the hosts' labels.
+        If no other node has read it either, such a page is better than none."""
+        return self._tracker.has_ledger or self._tracker.last_before_outage is not None or self._have_all_restarted
+
+    @property
+    def _before_restart(self) -> Knowledge | None:
+        """What this node knew before it restarted, until it reads the ledger."""
+        return self._inherited if self._inherited and not self._tracker.last_read else None
+
+    @property
+    def _read_alerts(self) -> AlertState:
+        return self._inherited_alerts if self._before_restart else self._tracker.alerts
+
+    def _last_before_outage(self) -> LastRead | None:
+        if (known := self._before_restart) and self._tracker.has_lost_ledger:
+            return known.read
+        return self._tracker.last_before_outage
+
+    def _hand_on(self) -> None:
+        """Leaves what the next start needs, unless a request to restrict the probes is later than the last reading."""
+        with self._lock:
+            read = self._handed_on and (known.read if (known := self._before_restart) else self._tracker.last_read)
+            if self._handed_on and read and not self._may_be_restricted(read):
+                alerts, works = self._read_alerts, self._works.newer_than(NEVER)
+                losses, now = [it for it in alerts.lineage.generations if it.lost], time.monotonic()
+                self._handed_on.keep(
+                    Knowledge(read=read, alert_events=alerts.cursor, losses=losses, works=works, at=now)
+                )
+
+    def _may_be_restricted(self, read: LastRead) -> bool:
+        return bool(self._changes) or self._changed_at >= read.at
 
     @property
     def is_lending(self) -> bool:
@@ -93,8 +134,11 @@ class StandIn:
     def is_current(self, switch: str) -> bool:
         """Whether the ledger cannot have ended that switch's unconfirmed alert, unknown to this node: its last claim is
         fresh, or every api node has been without the ledger since it was."""
-        fresh_until = self._taken_at.get(switch, -math.inf) + FRESH_S
-        return (self._lending_since if self.is_lending else time.monotonic()) < fresh_until
+        return (self._lending_since if self.is_lending else time.monotonic()) < self.fresh_until(switch)
+
+    def fresh_until(self, switch: str) -> float:
+        """The monotonic time before which no node can have ended that switch's unconfirmed alert."""
+        return self._taken_at.get(switch, -math.inf) + FRESH_S
 
     @property
     def has_read_the_most(self) -> bool:
@@ -104,10 +148,15 @@ class StandIn:
             is_steady = self.is_lending and self._lent_at - self._lending_since >= STEADY_S
             return is_steady and self._most_read is not None and self._most_read <= self._tracker.alerts.cursor
 
+    def clean_s(self, switch: str) -> float | None:
+        """For how long the switch's open alert has lost nothing, if a localizer without the ledger has just said."""
+        seconds, told_at = self._clean_s.get(switch, (0.0, -math.inf))
+        return seconds if time.monotonic() < told_at + TOLD_S else None
+
     def alerts(self) -> AlertState:
         """The alerts as any node last read them, followed by the unconfirmed events."""
         with self._lock:
-            return self._known.state(self._tracker.alerts, self._log.events, self._works.alert_events)
+            return self._known.state(self._read_alerts, self._log.events, self._works.alert_events)
 
     @contextmanager
     def changing_maintenance(self, places: Iterable[tuple[str, str | None]]) -> Iterator[None]:
@@ -116,12 +165,15 @@ class StandIn:
         self.hand_over(*filter(None, chain(*places)))
         yield
         self._works.read(self._ledger.etcd)
+        self._hand_on()
 
     @contextmanager
     def restricting(self) -> Iterator[None]:
         """Wraps a request that may pause, limit or exclude."""
         with self._lock:
             self._changes += 1
+            if self._handed_on:
+                self._handed_on.withdraw()
         try:
             yield
         finally:
@@ -137,6 +189,7 @@ class StandIn:
                     return Response(refusal, 409)
                 if asked.works:
                     self._works.learn(asked.works)
+                self._clean_s |= {switch: (seconds, time.monotonic()) for switch, seconds in asked.clean_s.items()}
                 self._known.learn(asked.confirmed, self._tracker.alerts)
                 event = None if asked.event in self._log.events[-1:] else asked.event  # or it is a repeat
                 is_kept = not event or self._takes(event, asked)
@@ -151,6 +204,7 @@ class StandIn:
             if asked.last_batch:
                 self._lending_since = self._lending_since if self.is_lending else time.monotonic()
                 self._lent_at, self._most_read = time.monotonic(), asked.most_read
+                self._have_all_restarted = asked.have_all_restarted
             return Response(self._answer(asked, is_kept).model_dump_json())
 
     def _answer(self, asked: Asked, is_kept: bool) -> Answer:
@@ -168,7 +222,8 @@ class StandIn:
             latest=[*latest.values()],
             events=[event for event in events if event.seq > asked.seqs.get(event.switch, 0)],
             at=time.monotonic(),
-            read_to=read.cursor,
+            read_to=None if self._before_restart else read.cursor,
+            has_restarted=bool(self._before_restart),
             confirmed=[event for name in asked.about if name in read.last for event in outline(read.last[name].events)],
             works=self._works.newer_than(asked.works_at),
             works_at=self._works.moment,
@@ -178,7 +233,7 @@ class StandIn:
         return self._known.last(switch, self._tracker.alerts, self._log.events)
 
     def _refusal(self, asked: Asked) -> str | None:
-        read = self._tracker.last_before_outage
+        read = self._last_before_outage()
         if asked.apis != self._apis:
             return "its configuration lists other api nodes"
         if asked.is_starting:
@@ -187,7 +242,7 @@ class StandIn:
             return None if read or (self._log.events and self._tracker.has_ledger) else "it is not without the ledger"
         if not read:
             return "it has the ledger, or has not read it since it started"
-        if self._changes or self._changed_at >= read.at:
+        if self._may_be_restricted(read):
             return "an operator has asked to restrict the probes"
         return None if read.has_room and asked.stamp == read.stamp else "the ledger would have refused it too"
 
@@ -210,6 +265,7 @@ class StandIn:
         opened: dict[int, int] = {}  # for each epoch, the last batch
         while not self._stopped.wait(HAND_OVER_S):
             try:
+                self._hand_on()
                 if not self._log.has_room:
                     with self._lock:
                         self._log.take_room()

@@ -172,9 +172,18 @@ class Tracker:
     @property
     def last_before_outage(self) -> LastRead | None:
         """What was last read before the ledger was lost; None while this node has it, or if it has never had it."""
+        return None if self._has_quorum else self.last_read
+
+    @property
+    def last_read(self) -> LastRead | None:
+        """None if this node has not read the ledger since it started."""
         with self._changing:
-            is_lost = not self._has_quorum and self._read_at > -math.inf
-            return LastRead(self._read_at, self._stamp, not self._lack_of_room) if is_lost else None
+            return LastRead(self._read_at, self._stamp, not self._lack_of_room) if self._read_at > -math.inf else None
+
+    @property
+    def has_lost_ledger(self) -> bool:
+        """Whether the last try to read it failed."""
+        return not self._has_quorum
 
     @property
     def trouble(self) -> str | None:

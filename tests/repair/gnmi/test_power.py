@@ -2,9 +2,12 @@
 
 from types import SimpleNamespace
 
+import httpx
+import numpy as np
 import pytest
 
-from hopsight.base.records import Cause, Either
+from hopsight.base.records import Cause, Coverage, Either
+from hopsight.cluster.stand_in import LedgerOrStandIn
 from hopsight.repair.gnmi import watch
 from hopsight.repair.gnmi.power import PowerHolds, Surroundings, forwarding_s
 from hopsight.repair.gnmi.views import PortView, Views
@@ -12,6 +15,7 @@ from hopsight.status.wording import describe_fault
 from hopsight_lab.gnmi import agents, desk
 from hopsight_lab.gnmi.desk import SETTINGS, SimulatedFeed
 from hopsight_lab.gnmi.troubles import Trouble
+from tests.api.test_standing_in import Node
 
 TOR, TOPS = "tor-0-1", ("border-0", "border-1")
 OFF, DEAD = [{"kind": "switch_off", "switch": TOR}], [{"kind": "switch_down", "switch": TOR}]
@@ -143,13 +147,31 @@ def test_a_switch_that_comes_back_while_nothing_shows_whether_it_forwards_pages_
     assert stop.paged_after(OFF, 10) is None and stop.paged_after([], 31, lambda _: None) and len(stop.causes) == 3
 
 
-def test_a_switch_that_comes_back_sound_while_the_ledger_is_away_pages_nobody(scene):
+@pytest.mark.parametrize("forwards", [True, False])
+def test_a_switch_that_comes_back_while_the_ledger_is_away_pages_only_if_it_is_dead(scene, tmp_path, forwards):
+    def serve(request: httpx.Request) -> httpx.Response:
+        return httpx.Response(200, content=node.stand_in.serve(None, request.content).body)
+
+    def as_told(seconds: float) -> float | None:
+        localizer.publish_coverage(Coverage(np.zeros(0), np.zeros(0), clean_s={TOR: seconds * forwards}))
+        return forwarding_s(scene.alerts.last[TOR].claim, scene.picture, node.stand_in.clean_s(TOR))
+
+    node, ledger = Node(tmp_path), SimpleNamespace(publish_coverage=lambda *_: None)
+    localizer = LedgerOrStandIn(ledger, SimpleNamespace(apis={"api-0": 0}, api_urls=["http://api-0"]))
+    localizer._http = httpx.Client(transport=httpx.MockTransport(serve))
+    localizer._latest_at_api_nodes()
     stop = Stop(scene, OFF)
     assert stop.paged_after(OFF, 10) is None
     scene.age_s = 60  # no view of coverage reaches the api nodes
-    assert stop.paged_after([], 35, lambda _: forwarding_s(scene.alerts.last[TOR].claim, scene.picture)) is None, (
-        "it pages"
-    )
+    assert (stop.paged_after([] if forwards else DEAD, 35, as_told) is None) == forwards
+
+
+def test_switches_that_share_a_page_are_seen_to_forward_while_the_ledger_is_away(scene):
+    off = Cause(kind="switched_off", switches=[TOR, "tor-0-0"], text="they were switched off")
+    claim = scene.alert(TOR, kind="down", either=Either(seen="they are unreachable", causes=[off]))
+    scene.age_s = 60
+    assert claim.is_of_group
+    assert forwarding_s(claim, scene.picture) is not None, "nothing shows that they forward"
 
 
 def test_uplinks_that_are_shut_in_turn_page_nobody(scene):

@@ -47,9 +47,12 @@ def maybe_off(claim: AlertEvent) -> list[str]:
     return [switch for cause in causes if cause.kind == "switched_off" for switch in cause.switches]
 
 
-def forwarding_s(claim: AlertEvent, picture: Picture) -> float | None:
+def forwarding_s(claim: AlertEvent, picture: Picture, told_s: float | None = None) -> float | None:
     """For how long probes have been getting through its switches again; None if that is not known. No trial follows a
-    group, so there their copies must do, and give only 0 or infinity."""
+    group, so there their copies must do, and give only 0 or infinity. `told_s` is a localizer's word while the
+    ledger is away."""
+    if told_s is not None and not claim.is_of_group:
+        return told_s
     if picture.blind:
         return None
     if not claim.is_of_group:

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from hopsight.base.gnmi_settings import Gnmi
 from hopsight.base.records import AlertEvent
@@ -28,6 +28,7 @@ class SwitchWatch:
         """Raises BadInput."""
         self.feed, self.power = Feed(settings), PowerHolds(settings, time.monotonic())
         self.health = Health(0, len(fabric), None)
+        self.clean_s: Callable[[str], float | None] = lambda switch: None  # see `StandIn.clean_s`
         self._follow(fabric)
         self._settled_at = time.monotonic() + 5 * settings.sample_s + len(fabric) / 200 * (not settings.gnmic)
         self._readings: tuple[float, dict[tuple[str, int], list[str]]] = -math.inf, {}
@@ -65,7 +66,8 @@ class SwitchWatch:
 
     def holds(self, alert: Alert, picture: Picture) -> bool:
         """Whether the alert's switches are off, or may be about to be shown so."""
-        return self.power.holds(alert, forwarding_s(alert.claim, picture), time.monotonic(), time.time())
+        forwards_s = forwarding_s(alert.claim, picture, self.clean_s(alert.claim.switch))
+        return self.power.holds(alert, forwards_s, time.monotonic(), time.time())
 
     def for_page(self, alert: Alert) -> tuple[AlertEvent, list[str]]:
         """An alert's claim with the causes that are left, and what the counters last said."""
