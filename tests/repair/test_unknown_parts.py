@@ -10,16 +10,20 @@ import yaml
 from hopsight.base.records import Reason
 from hopsight.base.repairs import Pause
 from hopsight.repair.absences import absences, exposed_places, mitigations
+from hopsight.repair.drain_schema import DrainReport
 from hopsight.repair.drains import check_drain
+from hopsight.repair.gnmi.cables import members_near
 from hopsight.repair.parts import Parts
 from hopsight.repair.recorder import Recorder
+from hopsight_lab.gnmi.desk import SimulatedFeed
+from hopsight_lab.gnmi.troubles import Trouble
 from tests.repair.conftest import Scene
 from tests.repair.test_between import Store, now, past, watch
 from tests.repair.test_drains import check
 from tests.repair.test_servers_ports import planned
 
 Switches = dict[str, list[str]]
-UNDERLAY = "fleets/underlay.yaml"
+UNDERLAY, SPARE_OFF = "fleets/underlay.yaml", {"kind": "switch_off", "switch": "spare"}
 
 
 def wired(folder: Path, switches: Switches, families: tuple[int, ...] = (4,), **own: list) -> Scene:
@@ -131,18 +135,34 @@ def with_a_spare_that_is_off(folder: Path, switches: Switches) -> Scene:
     return scene
 
 
-def test_an_empty_rack_that_is_off_and_in_maintenance_holds_up_no_drain(tmp_path):
+def by_gnmi(scene: Scene, part: str, *events: dict, since: float = -np.inf, troubles=()) -> DrainReport:
+    feed, places = SimulatedFeed(scene.fabric, scene.picture.made_after - 20), scene.wiring.named([part])
+    feed.run_until(scene.picture.made_after, events, troubles)
+    parts, members = Parts(scene.picture, scene.wiring, scene.alerts), members_near(feed, scene.wiring, places)
+    return check_drain(scene.labels, parts, absences(parts, []), places, 0.5, since, members)
+
+
+def test_a_switch_with_no_listed_host_that_passes_no_probe_may_be_in_use_even_in_maintenance(tmp_path):
     scene = with_a_spare_that_is_off(tmp_path, one_hall(spare=[]))
-    assert (found := check(scene, "spine1")).verdict == "unknown" and "put it in maintenance" in found.answer
-    assert check(scene, "spine1", beside="spare").verdict == "safe"
-    assert check(scene, "spine1", beside="spare", since=scene.picture.made_after - 3).verdict == "unknown"
+    assert (found := check(scene, "spine1")).verdict == "unknown" and "remove it from the topology" in found.answer
+    assert check(scene, "spine1", beside="spare").verdict == "unknown"
+    assert by_gnmi(scene, "spine1", {"kind": "link_down", "switch": "spine2", "peer": "spare"}).verdict == "unknown"
 
 
-def test_a_switch_with_no_listed_host_keeps_its_paths_even_if_it_is_off_and_in_maintenance(tmp_path):
+def test_an_empty_rack_that_gnmi_shows_to_be_off_holds_up_no_drain(tmp_path):
+    scene = with_a_spare_that_is_off(tmp_path, one_hall(spare=[]))
+    assert by_gnmi(scene, "spine1", SPARE_OFF).verdict == "safe"
+    since = scene.picture.made_after - 8
+    assert by_gnmi(scene, "spine1", SPARE_OFF, since=since).verdict == "safe"
+    stopped = Trouble(kind="stop", switch="spine2")
+    assert by_gnmi(scene, "spine1", SPARE_OFF, since=since, troubles=[stopped]).verdict == "unknown"
+
+
+def test_a_switch_with_no_listed_host_keeps_its_paths_even_if_it_is_off(tmp_path):
     (switches := one_hall(spare=[]))["spine2"].remove("spare")
     switches["spare"].remove("spine2")
-    found = check(with_a_spare_that_is_off(tmp_path, switches), "spine1", beside="spare")
-    assert found.verdict == "unknown" and "spare may still be in use" in found.answer
+    found = by_gnmi(with_a_spare_that_is_off(tmp_path, switches), "spine1", SPARE_OFF)
+    assert found.verdict == "unknown" and "spare may soon be back" in found.answer
 
 
 def test_a_switch_with_no_listed_host_that_is_in_maintenance_but_answers_must_be_seen_to_keep_its_paths(tmp_path):

@@ -13,7 +13,7 @@ from hopsight.base.repairs import Work
 from hopsight.repair.drain_schema import EVIDENCE_S, Absence, DrainReport, RackPaths
 from hopsight.repair.labels import Labels
 from hopsight.repair.members import MOST_LEGS, UNKNOWN, Members, cables_of
-from hopsight.repair.parts import LATELY_S, RETURN_S, Parts
+from hopsight.repair.parts import LATELY_S, Parts
 from hopsight.repair.reliance import relied_on
 from hopsight.repair.remains import Remains
 from hopsight.repair.side_drains import SideDrain
@@ -36,6 +36,7 @@ MEMBERS_UNSEEN = (
     "would keep enough paths only if enough members of the bundles are up, which no probe shows; "
     "link states that `gnmi` has brought or `repair.prometheus` has scraped since the question would"
 )
+IF_OFF = ". If {} is switched off, remove it from the topology, or set up `gnmi` to show that"
 BUNDLES = " Each bundle without its members' link states is counted as a single cable."
 BUNDLES_SEEN = " Enough members of the bundles are up, by {}."
 BONDS = " The other leg of each bond is up and receives frames, by {}."
@@ -125,7 +126,7 @@ class _Drain:
         self._is_unseen, self._seen = sound & ~seen, Remains(wiring, tiers, seen)
         self._tiers, self._is_seen = tiers, seen
         self._carrying = Remains(wiring, tiers, sound & parts.carrying(since))
-        self._is_spare = self._is_mute & self._is_among(self._reserved) & (parts.picture.made_after > since + RETURN_S)
+        self._is_spare = self._is_mute & self._is_among(place for place, it in members.items() if it.down_at > since)
         self._is_rack = wiring.is_edge & after[: len(fabric)] & ~self._is_spare
         is_touched = self._is_rack & (self._after.paths < self._before.paths)
         racks = np.flatnonzero(is_touched)
@@ -137,7 +138,7 @@ class _Drain:
     @cached_property
     def _is_mute(self) -> np.ndarray:
         """For each switch: whether it has no listed host and passes no probe. It is off, or it ignores probes and
-        serves what the topology leaves out. In maintenance too it is *spare*: its links need not be seen to work."""
+        serves what the topology leaves out. If its neighbours have its links down it is *spare*, and needs none."""
         return np.asarray(self._wiring.is_dead_end & self._is_among(self._parts.stopped))
 
     def _is_among(self, places: Iterable[Place]) -> np.ndarray:
@@ -309,11 +310,11 @@ class _Drain:
             return f"{self._fabric.names[switch]} has servers, and its other links are not known to work"
         spares = np.flatnonzero(self._is_spare & (self._after.paths < self._before.paths))
         if len(spares := spares[self._sound.paths[spares] < self._needed(spares)]):
-            return f"{listed(self._parts_at(spares[:MOST_NAMES]))} may still be in use, and would keep too few paths"
+            return f"{listed(self._parts_at(spares[:MOST_NAMES]))} may soon be back, and would keep too few paths"
         if any(map(len, self._short_of(self._seen))):
             general = f"it relies on parts that are not seen to be healthy and to carry traffic: {listed(unseen)}"
             if len(mute := self._racks[self._is_mute[self._racks]]):
-                general += f". If {listed(self._parts_at(mute[:MOST_NAMES]))} is out of service, put it in maintenance"
+                general += IF_OFF.format(listed(self._parts_at(mute[:MOST_NAMES])))
             return general + self._but_for_racks_out_of_sight()
         least, most = self._cables
         unseen_members = MEMBERS_UNSEEN + next((f". {it.lacks}" for it in self._members.values() if it.lacks), "")

@@ -22,12 +22,13 @@ UNDATED = (
 
 
 class Cables(NamedTuple):
-    """The cables of one bundle that carries traffic, or of one leg of a bond."""
+    """The cables of one bundle that carries traffic, of one leg of a bond, or of a switch with no listed host."""
 
     most: int  # how many may be up
     up: list[list[float]]  # for each of its ends: when each member was last seen to be up, by the monotonic clock
     source: str = "your Prometheus"
     lacks: str = ""  # a sentence on what the source failed to tell, if the operator can mend that
+    down_at: float = -np.inf  # of such a switch: when every neighbour was last seen to have its ports to it down
 
     def least(self, since: float) -> int:
         return min(self.most, max(1, *(sum(at >= since for at in end) for end in self.up)))
@@ -63,6 +64,14 @@ def cables_of(wiring: Wiring, members: Members, since: float) -> tuple[np.ndarra
         if (link := wiring.link(bundle.switch, str(bundle.peer))) is not None:
             least[link], most[link] = np.minimum([cables.least(since), cables.most], wiring.cables[link])
     return least, most
+
+
+def dead_ends_near(wiring: Wiring, drained: Iterable[Place]) -> list[str]:
+    """The switches with no listed host whose paths the drain may take."""
+    number = wiring.fabric.number
+    ends = [number[end] for place in drained for end in place if end and end in number]
+    is_below = np.any([tiers.below(ends) for tiers in tiers_of(wiring)], axis=0)
+    return [wiring.fabric.names[at] for at in np.flatnonzero(is_below & wiring.is_dead_end)[:MOST_BUNDLES].tolist()]
 
 
 def bundles_near(wiring: Wiring, drained: Iterable[Place]) -> list[int]:

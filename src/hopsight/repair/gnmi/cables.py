@@ -5,9 +5,10 @@ from collections.abc import Iterable, Iterator
 
 from hopsight.base.records import Loss
 from hopsight.base.repairs import Verification
+from hopsight.repair.gnmi.report import ports_round
 from hopsight.repair.gnmi.views import SOURCE, UNKNOWN, Port, PortView, Sample, Source, Views
 from hopsight.repair.happenings import HEALTHY_ON_LINKS
-from hopsight.repair.members import MOST_LEGS, Cables, Members, bundles_near
+from hopsight.repair.members import MOST_LEGS, Cables, Members, bundles_near, dead_ends_near
 from hopsight.repair.verify_doubts import Doubts
 from hopsight.repair.verify_plan import WHICH_CABLE
 from hopsight.repair.wiring import Place, Wiring
@@ -71,7 +72,20 @@ def members_near(source: Source, wiring: Wiring, drained: Iterable[Place]) -> Me
         own = _single(end, views).values()
         up = [view.as_of if _receives(view) else -math.inf for view in own if view.carries]
         found[leg] = Cables(sum(view.carries or not view.link for view in own), [up], SOURCE)
-    return found
+    return found | _cut_off(source, wiring, dead_ends_near(wiring, places))
+
+
+def _cut_off(source: Source, wiring: Wiring, switches: list[str]) -> dict[Place, Cables]:
+    """Those of the switches to which every neighbour has its ports down. No probe tells such a one from a switch that
+    ignores probes, and carries the traffic of what the topology leaves out."""
+    far_ends = {Place(switch): ports_round(Place(switch), wiring) for switch in switches}
+    views = source.read({port for ports in far_ends.values() for port in ports}, False, PATIENCE_S)
+    seen = {place: _single(ports, views).values() for place, ports in far_ends.items()}
+    return {
+        place: Cables(0, [[]], SOURCE, down_at=min(view.as_of for view in cables))
+        for place, cables in seen.items()
+        if cables and all(view.link in ("down", "shut") for view in cables)
+    }
 
 
 def _is_in_use(member: PortView) -> bool:
