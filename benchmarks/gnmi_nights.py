@@ -2,7 +2,7 @@
 
     python benchmarks/gnmi_nights.py FIRST_SEED COUNT [--all]
 
-Each seed is a simulated night: see hopsight_lab/gnmi/night.py. Exits 1 if any statement is false.
+Each seed is a simulated night: see hopsight_lab/answers/gnmi_night.py. Exits 1 if any statement is false.
 """
 
 import argparse
@@ -14,7 +14,7 @@ from pathlib import Path
 
 import structlog
 
-from hopsight_lab.gnmi.night import statements_of
+from hopsight_lab.answers.gnmi_night import statements_of
 from hopsight_lab.sim.pool import in_parallel
 
 BONDED = Path(__file__).parents[1] / "drills" / "topologies" / "mlag-one-ip.yaml"

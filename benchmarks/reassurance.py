@@ -1,6 +1,6 @@
 """How often `safe`, `clear`, `passed` and `mitigated` are false, and how often the answer is `unknown`.
 
-    python benchmarks/reassurance.py FIRST_SEED COUNT [--fleets] [--out FILE]
+    python benchmarks/reassurance.py FIRST_SEED COUNT [--fleets | --mixed] [--out FILE]
 
 Each seed is a simulated night of about 130 answers: see hopsight_lab/answers/. Exits 1 if any reassures falsely.
 """
@@ -16,7 +16,7 @@ from pathlib import Path
 import structlog
 
 from hopsight_lab.answers.asking import REASSURING, answers_of
-from hopsight_lab.answers.draw import draw, draw_fleet
+from hopsight_lab.answers.draw import draw, draw_fleet, draw_mixed
 from hopsight_lab.sim.pool import in_parallel
 
 TOPOLOGIES = Path(__file__).parents[1] / "drills" / "topologies"
@@ -27,12 +27,16 @@ def main() -> None:
     parser.add_argument("first", type=int)
     parser.add_argument("count", type=int)
     parser.add_argument("--fleets", action="store_true", help="buildings, cores, underlays and IPv6, with dead links")
+    parser.add_argument(
+        "--mixed", action="store_true", help="every wiring, with sick gNMI, new topologies and the past"
+    )
     parser.add_argument("--out", type=Path, help="for every answer, as lines of JSON")
     options = parser.parse_args()
     structlog.configure(logger_factory=structlog.ReturnLoggerFactory())  # the nodes' logs would bury the report
     seeds = range(options.first, options.first + options.count)
-    folder, drawing = (TOPOLOGIES / "fleets", draw_fleet) if options.fleets else (TOPOLOGIES, draw)
-    asking = partial(answers_of, files=[*folder.glob("*.yaml")], drawing=drawing)
+    pattern, drawing = ("fleets/*.yaml", draw_fleet) if options.fleets else ("*.yaml", draw)
+    pattern, drawing = ("**/*.yaml", draw_mixed) if options.mixed else (pattern, drawing)
+    asking = partial(answers_of, files=[*TOPOLOGIES.glob(pattern)], drawing=drawing)
     answers = sorted(chain(*in_parallel(asking, seeds)), key=lambda answer: answer[:6])
     if options.out:
         options.out.write_text("".join(json.dumps(answer._asdict()) + "\n" for answer in answers))
@@ -42,7 +46,7 @@ def main() -> None:
         own = [answer for answer in answers if (answer.is_sound, answer.question) == (is_sound, question)]
         verdicts, wrong = Counter(answer.verdict for answer in own), sum(bool(answer.why_false) for answer in own)
         print(
-            f"{'sound' if is_sound else 'troubled':8} {question:11} {len(own):6,} answers, "
+            f"{'sound' if is_sound else 'troubled':8} {question:15} {len(own):6,} answers, "
             f"{sum(verdicts[word] for word in REASSURING):5,} yes, {wrong:4,} false, "
             f"{verdicts['unknown'] / len(own):6.1%} unknown"
         )

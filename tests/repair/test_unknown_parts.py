@@ -15,7 +15,7 @@ from hopsight.repair.drains import check_drain
 from hopsight.repair.gnmi.cables import members_near
 from hopsight.repair.parts import Parts
 from hopsight.repair.recorder import Recorder
-from hopsight_lab.gnmi.desk import SimulatedFeed
+from hopsight_lab.answers.gnmi_desk import SimulatedFeed
 from hopsight_lab.gnmi.troubles import Trouble
 from tests.repair.conftest import Scene
 from tests.repair.test_between import Store, now, past, watch

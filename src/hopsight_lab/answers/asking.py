@@ -11,7 +11,9 @@ from hopsight.repair.wiring import NotFound
 from hopsight.status.coverage import Picture
 from hopsight_lab.answers.desk import Desk
 from hopsight_lab.answers.draw import DURATION_S, Draw, draw
+from hopsight_lab.answers.gnmi_desk import GnmiDesk
 from hopsight_lab.answers.truth import Part, Truth, part
+from hopsight_lab.gnmi.troubles import Trouble
 from hopsight_lab.sim.simulation import ZERO
 
 REASSURING = "safe", "clear", "passed", "mitigated"
@@ -43,13 +45,19 @@ class _Night:
 
     def __init__(self, seed: int, drawn: Draw) -> None:
         self._seed, self._drawn, self._chance = seed, drawn, Random(f"questions {seed}")
-        self.desk, self._truth = Desk(self._drawn.scenario), Truth(self._drawn)
+        self.desk, self._truth = (Desk if drawn.feed_troubles is None else GnmiDesk)(drawn.scenario), Truth(drawn)
         self._changes = sorted(self._drawn.changes, key=lambda change: change.at)
         self._drains: list[tuple[float, list[str], bool]] = []  # that await their answers; and whether to reserve
         self.answers: list[Answer] = []
 
     def watch(self, at: float, picture: Picture) -> None:
+        if isinstance(self.desk, GnmiDesk):
+            self._run_feed(self.desk, at)
         self.desk.look(at, picture)
+        if self._drawn.asks_about_the_past:
+            self.desk.note_timeline()
+            if at >= 2 * FIRST_S and at % 1 == 0:
+                self._ask_about_the_past(at)
         while self._changes and self._changes[0].at <= at:
             self.desk.ledger.change_controls(self._changes.pop(0))
         if FIRST_S <= at <= LAST_S and at % 0.5 == 0:
@@ -63,6 +71,24 @@ class _Night:
                 _part(result.part), since + VERIFY_STARTS_S, since + result.seconds, min(sizes)
             )
             self._note(since, "verify", [result.part], result.verdict, result.answer, why)
+
+    def _run_feed(self, desk: GnmiDesk, at: float) -> None:
+        scenario = self._drawn.scenario
+        events = [it.model_dump() for it in scenario.events if it.at <= at < it.ends_at(scenario.duration)]
+        begun = (it for it in self._drawn.feed_troubles or () if it["at"] <= at)
+        desk.feed.run_until(
+            ZERO + at, events, [Trouble(**{name: it[name] for name in Trouble.model_fields}) for it in begun]
+        )
+
+    def _ask_about_the_past(self, at: float) -> None:
+        """A span is falsely clear if any second of it would have been."""
+        since, until = sorted(self._chance.sample(range(FIRST_S, int(at) + 1), 2))
+        with suppress(NotFound):
+            found = self.desk.between_from(terms := [self._any_hosts(), self._any_hosts()], since, until)
+            why = next(
+                filter(None, (self._truth.against_clear(terms, moment) for moment in range(since + 1, until))), None
+            )
+            self._note(at, "between --since", [*terms, f"{since}-{until}"], found.verdict, found.answer, why)
 
     def _ask(self, at: float) -> None:
         self._drains.append(

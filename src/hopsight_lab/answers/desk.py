@@ -20,6 +20,7 @@ from hopsight.repair.drain_schema import DrainReport
 from hopsight.repair.labels import Labels
 from hopsight.repair.members import UNKNOWN, Members
 from hopsight.repair.parts import Parts
+from hopsight.repair.paths import Paths
 from hopsight.repair.recorder import Recorder, Seen
 from hopsight.repair.schema import BetweenReport
 from hopsight.repair.verify_plan import plan
@@ -43,11 +44,15 @@ class Desk(Simulation):
         self._running: list[Verification] = []
         self._counts: dict[tuple[str, str], np.ndarray] = {}  # by verification and sender
         self._alerts, self._labels = AlertState(), Labels(Wiring(self.site.fabric), {})
-        self._recorder = Recorder(cast(TimelineStore, SimpleNamespace(stretches=lambda *_: [])))
+        self._dated = AlertState()  # the same, with each event dated by when it was written
+        store = cast(TimelineStore, SimpleNamespace(stretches=lambda *_: []))
+        self._recorder, self._timeline = Recorder(store), Recorder(store)
 
     def look(self, at: float, picture: Picture) -> None:
         self._now, self._picture = ZERO + at, picture
-        self._alerts = self._alerts.followed_by([event for _, event in self.ledger.alerts[self._alerts.cursor :]])
+        news = self.ledger.alerts[self._alerts.cursor :]
+        self._alerts = self._alerts.followed_by([event for _, event in news])
+        self._dated = self._dated.followed_by([event.model_copy(update={"at": at}) for at, event in news])
         if self._labels.wiring.fabric is not picture.fabric:
             self._labels = Labels(Wiring(picture.fabric), {})
         self._wiring = self._labels.wiring
@@ -74,6 +79,22 @@ class Desk(Simulation):
         return between.at_present(
             self._labels, chosen, self._picture, self._alerts, others, self._now, self.site.probing.has_lossless
         )
+
+    def between_from(self, terms: list[str], since: float, until: float) -> BetweenReport:
+        """The answer for a past span."""
+        if not len((chosen := self._labels.select(terms)).hosts):
+            raise NotFound(terms)
+        wiring, span = self._wiring, (ZERO + since, ZERO + until)
+        paths, seen = (
+            Paths(wiring, chosen.hosts, chosen.uppers, chosen.unprobed),
+            Seen(np.zeros(len(wiring.fabric), SWITCH)),
+        )
+        seen.add(self._timeline.stretches(wiring, *span, self._now), paths.is_crossed, *span, paths.meets)
+        return between.answer(self._labels, chosen, paths, seen, span, False, self.site.probing.has_lossless)
+
+    def note_timeline(self) -> None:
+        """Call it after each `look`, if there are to be questions about the past."""
+        self._timeline.note(self._picture, self._wiring, self._dated, self._besides_alerts, self._now)
 
     def mitigated(self) -> dict[str, str | None]:
         """Why each open alert is mitigated, or None."""

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from hopsight_lab.gnmi.night import statements_of
+from hopsight_lab.answers.gnmi_night import statements_of
 
 BONDED = Path(__file__).parents[3] / "drills" / "topologies" / "mlag-one-ip.yaml"
 

@@ -15,9 +15,9 @@ from hopsight.repair.verify_doubts import Doubts
 from hopsight.repair.verify_plan import plan
 from hopsight.repair.verify_schema import VerifyRequest
 from hopsight.repair.wiring import Place
-from hopsight_lab.gnmi import desk
+from hopsight_lab.answers import gnmi_desk
+from hopsight_lab.answers.gnmi_desk import SimulatedFeed
 from hopsight_lab.gnmi.agents import Agents
-from hopsight_lab.gnmi.desk import SimulatedFeed
 from hopsight_lab.gnmi.troubles import Trouble
 from tests.repair.test_unknown_parts import buildings, wired
 
@@ -81,7 +81,7 @@ def test_members_that_are_up_do_not_count_if_no_lacp_state_comes(scene_of, witho
 
 
 def test_with_lacp_turned_off_a_member_counts_only_while_frames_arrive(scene_of, without_lacp, monkeypatch):
-    monkeypatch.setattr(desk, "SETTINGS", desk.SETTINGS.model_copy(update={"lacp": False}))
+    monkeypatch.setattr(gnmi_desk, "SETTINGS", gnmi_desk.SETTINGS.model_copy(update={"lacp": False}))
     scene, idle = scene_of(parallel_links=2), Trouble(kind="frozen", switch=TOR)
     assert drain(scene, f"{LEAF}:{TOR}").verdict == "safe"
     assert drain(scene, f"{LEAF}:{TOR}", [], idle).verdict == "unknown"

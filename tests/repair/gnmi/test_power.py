@@ -12,8 +12,9 @@ from hopsight.repair.gnmi import watch
 from hopsight.repair.gnmi.power import PowerHolds, Surroundings, forwarding_s
 from hopsight.repair.gnmi.views import PortView, Views
 from hopsight.status.wording import describe_fault
-from hopsight_lab.gnmi import agents, desk
-from hopsight_lab.gnmi.desk import SETTINGS, SimulatedFeed
+from hopsight_lab.answers import gnmi_desk
+from hopsight_lab.answers.gnmi_desk import SETTINGS, SimulatedFeed
+from hopsight_lab.gnmi import agents
 from hopsight_lab.gnmi.troubles import Trouble
 from tests.api.test_standing_in import Node
 
@@ -113,7 +114,7 @@ def test_cut_cables_page_though_the_switchs_next_sign_of_life_is_late(scene, lat
 @pytest.mark.parametrize("at", range(60, 65))
 def test_cut_cables_page_however_seldom_signs_of_life_come(scene, monkeypatch, sent_every_s, sample_s, at):
     monkeypatch.setattr(agents, "LIFE_S", sent_every_s)
-    monkeypatch.setattr(desk, "SETTINGS", settings := SETTINGS.model_copy(update={"sample_s": sample_s}))
+    monkeypatch.setattr(gnmi_desk, "SETTINGS", settings := SETTINGS.model_copy(update={"sample_s": sample_s}))
     assert Stop(scene, CUT, settings=settings, at=at).paged_after(CUT, 20) <= (3 if sample_s == sent_every_s else 5)
 
 

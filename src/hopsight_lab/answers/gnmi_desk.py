@@ -1,7 +1,6 @@
 """An api node with gNMI beside a simulation. Real messages pass from the lab's agents to the collector's own state."""
 
 from collections.abc import Collection, Sequence
-from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -89,11 +88,7 @@ class GnmiDesk(Desk):
 
     def pages(self, with_readings: bool) -> list[Page]:
         """What each switch's last alert would be to Alertmanager now."""
-        written_at = {(event.switch, event.seq): {"at": at} for at, event in self.ledger.alerts}
-        alerts = [
-            replace(alert, events=tuple(it.model_copy(update=written_at[it.switch, it.seq]) for it in alert.events))
-            for alert in self._alerts.last.values()
-        ]
+        alerts = [*self._dated.last.values()]
         now, power, wiring, found = self._now, self._power, self._wiring, []
         reviewed = [alert for alert in alerts if alert.state != "resolved" and maybe_off(alert.claim)]
         power.review(reviewed, wiring, self.feed.read(power.ports(reviewed, wiring)), now, now)

@@ -12,7 +12,7 @@ from hopsight.repair.gnmi.power import maybe_off
 from hopsight.repair.gnmi.views import SOURCE
 from hopsight.status.coverage import Picture
 from hopsight_lab.answers.draw import NOISE
-from hopsight_lab.gnmi.desk import GnmiDesk, Page
+from hopsight_lab.answers.gnmi_desk import GnmiDesk, Page
 from hopsight_lab.gnmi.troubles import LIES, Trouble
 from hopsight_lab.network.clos import topology_of
 from hopsight_lab.network.port_model import Event
