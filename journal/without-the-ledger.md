@@ -24,7 +24,7 @@ The last row is the least that is safe while one api node can confirm a pause: a
 
 **A pause stops the probes.** An api node lends a batch only if it has read the ledger since it started, and since the last request to pause, limit or exclude that it received; if that reading had the rules by which the prober plans, and room; and if its last try to read failed.
 Take a pause that node A has confirmed. A refuses from when the request arrived until its next reading, and afterwards its rules differ from the prober's. So every batch that lacks the pause was asked for before the request arrived, and is over 2.2 s later, as with the ledger.
-A pause that is asked for during the outage is answered with 503, and stops the lending all the same. A node that restarts has forgotten that, and lends nothing. A prober that is cut off alone finds api nodes that have the ledger, or none.
+A pause that is asked for during the outage is answered with 503, and stops the lending all the same. A node that restarts lends only on a reading that it kept in the machine's memory, and removed before that request. A prober that is cut off alone finds api nodes that have the ledger, or none.
 
 **No ID is used twice.** Borrowed batches are numbered from an epoch that the prober reserved in the ledger earlier. It is in memory only, and is given up if the ledger loses writes. No number is offered twice, whatever the answer was.
 Epochs are reserved no faster than the calendar passes them, or one in 15 s, so that the record stays near the calendar, on which the safety of restores rests.
@@ -65,7 +65,7 @@ They now get the usual 5 s, and a standby keeps its seals for a minute after an 
 
 - The simulator has no api nodes, so its campaigns still stop probing without a quorum. The seeded outages run on real processes, in `tests/api/test_without_the_ledger.py`.
 - Probing stops for 2 to 5 s as the outage begins, and for good after about 15 minutes, when the four reserved epochs are used up.
-- A node that restarts during the outage waits for the ledger. If it is a prober, the others take its racks; if it is an api node, [all probing stops](bugs/ADMIT14.md).
+- A node that restarts during the outage waits for the ledger. If it is a prober, the others take its racks; an api node goes on from [what it left in memory](bugs/ADMIT14.md), unless its machine restarted.
 - If a restore loses earlier events of the same switch, the unconfirmed ones get lower numbers, and Alertmanager a new page.
 - It has not been run at 12,000 switches. There the analyzers keep 20,000 seals each, and the older ones become unknown.
 

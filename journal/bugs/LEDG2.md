@@ -14,3 +14,4 @@
 **Cost.** With an etcd of one's own, each process makes one more read every 5 s, which takes no commit. An api node that starts while that etcd is away waits 2 s longer.
 
 **What is left.** Two clusters with the same secret are still taken for one. So are two that shared an etcd before the marks, and a second that arrives while no api node of the first has been upgraded.
+The first has no fix without a new setting: a node with the cluster's secret and another name is just what an operator starts to add a prober.

@@ -13,5 +13,7 @@
 
 **Cost.** After a true restore, old files are dropped up to 90 s later. From then on, each drop lists that day's folder.
 
-**What is left.** `query` still counts both clusters' outcomes. Leaving out unlisted files by their time would hide a ledger's own after a wrong clock.
-A new ID at each restore would keep them apart for the original, but then a query without the ledger would be refused after every restore. And if the original is stopped, the copy does drop its files.
+**The query** now leaves out a file that is signed as ours and not listed, if it is named later than the ledger's present generation began and lies beyond the files that were found after its last loss. It says that it did.
+The second condition keeps a ledger's own files after a wrong clock. A new ID at each restore was the other option, but a query without the ledger would then be refused after every restore.
+
+**What is left.** Once the stores have recovered from a lost quorum, the copy's earlier files count again, since that recovery may have lost writes unnoticed. So they do in a query without the ledger. And if the original is stopped, the copy does drop its files.

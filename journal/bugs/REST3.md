@@ -1,8 +1,8 @@
 # REST3: After a restore and a restart, a fault that came back pages no webhook, and reads as acknowledged
 
-- **State:** partly fixed
+- **State:** fixed
 - **Kind:** late or missed
-- **Test:** `tests/api/test_found_after_a_restore.py`
+- **Test:** `tests/api/test_found_after_a_restore.py`, `tests/repair/test_restored.py`
 - **Found by:** independent tests of the connectors, and of the restore
 
 **How it showed.** An acknowledged alert was in the backup, and resolved after it. The switch failed again, and the backup was restored with every node restarted.
@@ -15,6 +15,6 @@ An api node that followed the ledger up to the loss, and saw no end of the alert
 
 A resolution and a new firing, as a running localizer writes them, would have been a false all-clear for a fault that never ended.
 
-**Cost.** After a restore with every api node restarted, each fault that lasts pages once more, and must be acknowledged again.
+At first one such node's word was enough, though it may have been cut off before the resolution. Receivers hear of an end only from an api node, so now each notes what it saw, and the alert counts as having lasted only if all have.
 
-**What is left.** An api node that was cut off before the resolution takes the alert for one that lasted. That decides only if all other api nodes and the localizers were restarted.
+**Cost.** After a restore with any api node restarted or down, each fault that lasts pages once more, and must be acknowledged again. With one down, that page waits for up to 8 s.

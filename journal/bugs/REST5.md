@@ -1,6 +1,6 @@
 # REST5: A flipped bit in etcd's own count or revision of a key is believed
 
-- **State:** open
+- **State:** partly fixed
 - **Kind:** false statement
 - **Test:** `tests/ledger/test_damaged_answers.py::test_a_damaged_count_of_writes_is_not_believed`
 - **Found by:** reading the code, while mending [REST4](REST4.md)
@@ -12,4 +12,6 @@ A damaged store may also judge a write's condition differently from the others.
 
 **What limits it.** Running stores compare their contents each minute, and replace one that differs. The feeds' counters are rewritten at each event or seal.
 
-**What would mend it.** Reading each answer from two stores, which would double the reads. That was not tried.
+**Fix, for the alert feed.** Its counter's value now holds the count too, and an answer in which the two differ is read from another store. An earlier release writes no value, and is believed as before.
+
+**What is left.** The other counts and the revisions. A seal's writer does not know its position, so that counter cannot hold it. Reading each answer from two stores would double the reads, and was not tried. `tests/known_failures/REST5.txt` has the test.

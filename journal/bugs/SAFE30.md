@@ -1,16 +1,16 @@
 # SAFE30: An empty rack's ToR that is off stops every drain above it from being `safe`, even in maintenance
 
-- **State:** fixed
+- **State:** partly fixed
 - **Kind:** late or missed
-- **Test:** `tests/repair/test_unknown_parts.py::test_an_empty_rack_that_is_off_and_in_maintenance_holds_up_no_drain`, and the two tests after it
+- **Test:** `tests/repair/test_unknown_parts.py::test_an_empty_rack_that_gnmi_shows_to_be_off_holds_up_no_drain`
 - **Found by:** an independent test of the fix of [SAFE12](SAFE12.md), which caused it. No release had it
 
 **How it showed.** Four spines had three racks with servers, and a spare rack that was switched off. Every drain of a spine was `unknown` until that rack was removed from the topology.
 
 **Cause.** A switch with no listed host may be a border leaf, so a drain must be seen to leave it its paths. The links of one that is off are never seen to work.
 
-**Fix.** Its links need not be seen if it both passes no probe and is in maintenance. By the topology it must still keep its share of paths. Without maintenance the answer now says to start one.
+**Fix.** Its links need not be seen to work if it passes no probe, and gNMI has shown since the question that every neighbour has its ports to it down. By the topology it must still keep its share of paths.
 
-**Why maintenance is needed.** A border leaf that has lost its mirror and ends no IP-in-IP looks just like one that is off, and still carries traffic over links of which nothing is known. Maintenance alone is not enough either, since a part in maintenance may be in use.
+**A first fix was wrong.** It took maintenance for that evidence. But a border leaf that has lost its mirror and ends no IP-in-IP gives the same packets as one that is off, and still carries traffic over links of which nothing is known. That gave a false `safe` ([SAFE12](SAFE12.md)).
 
-**Cost.** Such a drain takes 4 s or more, to see that the switch has not come back. If a switch is in use though it is in maintenance and ignores every probe, a link of it that is down goes uncounted.
+**What is left.** Without gNMI such a drain is `unknown`, and the answer says to remove the rack from the topology. No probe can do better, and a wrong answer is worse than none.

@@ -87,3 +87,9 @@ def test_it_pages_only_if_every_node_has_restarted_and_then_under_the_same_label
     lend(first, nodes[1].restarted())
     assert [it["labels"] for it in first.pages()] == [page["labels"] | {"switch": "later"}]
     assert page["labels"]["after_lost_writes"] == "7"
+
+
+def test_it_lends_after_its_machine_has_restarted(tmp_path):
+    Node(tmp_path).restarted()
+    (tmp_path / "api-0.memory").unlink()
+    assert Node(tmp_path, has_read=False).ask(stamp="stamp"), "it lends nothing"

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 
 import pytest
 
@@ -13,6 +13,7 @@ from hopsight.ledger.alerts.routed import first_labels, stored_labels
 from hopsight.ledger.archiver import Archiver
 from hopsight.ledger.client import Ledger, LedgerUnavailable
 from hopsight.ledger.etcd.calls import Member, found, put
+from hopsight.ledger.history import History
 
 pytestmark = pytest.mark.cluster
 
@@ -102,3 +103,10 @@ def test_a_damaged_count_of_writes_is_not_believed(stores):
     assert stores.ledger.append_alert(stores.alert("a", 1))
     with Flip(stores, keys.ALERT_COUNTER, "version").to(lambda count: count ^ 4):
         assert stores.connect().alert_news(0)[1] == 1, "it believes the count"
+
+
+def test_a_damaged_count_of_seals_is_not_believed(stores):
+    stores.seal_batches(1)
+    flipping = Flip(stores, keys.SEAL_COUNTER, "version").to(lambda count: count ^ 4)
+    with flipping, closing(History(stores.config, stores.connect())) as history:
+        assert history.outcomes_end() == 1, "it believes the count"

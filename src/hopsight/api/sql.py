@@ -42,6 +42,10 @@ OTHERS_FILES = (
     "the archive also has another ledger's outcomes, which are left out. If that was this cluster's former ledger, "
     "and no other cluster uses the archive, run `hopsight adopt-archive`"
 )
+COPYS_FILES = (
+    "the archive also has the outcomes of a cluster that runs on a copy of this ledger, which are left out. "
+    "Give each cluster its own archive"
+)
 _NAMES_ALERTS = re.compile(r"\b(alerts|alert_events|evidence)\b", re.IGNORECASE)
 _NAMES_OUTCOMES = re.compile(r"\b(batches|_?outcomes|_?unanswered|_seals)\b", re.IGNORECASE)
 
@@ -105,6 +109,7 @@ class Query:
     @property
     def caveat(self) -> str | None:
         of_outcomes = [self._scan.caveat, OTHERS_FILES * bool(self._scan.files_of_others)] if self._scan else []
+        of_outcomes += [COPYS_FILES] if self._scan and self._scan.files_of_a_copy else []
         return "; ".join(filter(None, [*of_outcomes, self._alerts_caveat])) or None
 
 

@@ -254,8 +254,8 @@ class Ledger:
 
         def following(last: int) -> Choice:
             when = [written(latest_key, event.seq - 1), written(keys.ALERT_COUNTER, last), *as_read, *fence]
-            puts = [put(latest_key, value), put(keys.numbered(keys.ALERT, last + 1), value), put(keys.ALERT_COUNTER)]
-            return when, [*puts, deadline, counter_now]
+            puts = [put(latest_key, value), put(keys.numbered(keys.ALERT, last + 1), value)]
+            return when, [*puts, put(keys.ALERT_COUNTER, b"%d" % (last + 1)), deadline, counter_now]
 
         while True:
             choices = [following(self._last_alert_position + missed) for missed in range(POSITIONS_TRIED)]

@@ -6,7 +6,7 @@ A counter has no value: its count is the number of times that it was put, which 
 from collections.abc import Sequence
 
 from hopsight.ledger.etcd.calls import ABSENT_KEY, GENERATION_KEY, Message, refusal_of_damage
-from hopsight.ledger.etcd.damage import CHECKED, TRIMMED_KEY, with_checksum, without_checksum
+from hopsight.ledger.etcd.damage import ALERT_COUNTER_KEY, CHECKED, TRIMMED_KEY, with_checksum, without_checksum
 
 ROOT = b"hopsight/"  # of all of them
 LAST_EPOCH = CHECKED + b"last-epoch"  # that was given or skipped
@@ -34,7 +34,7 @@ AGE_MARK = b"hopsight/age-mark/"  # a time by that clock -> nothing; it was put 
 ARCHIVE_OFFER = b"hopsight/archive-offer/"  # api node -> the ID that it left in its folder, before one was adopted
 HOLE = b"hopsight/hole/"  # last position -> a sentence, while that Segment's file is missing or damaged
 
-ALERT_COUNTER = b"hopsight/alerts"
+ALERT_COUNTER = ALERT_COUNTER_KEY
 ALERT = b"hopsight/alert/"  # position -> AlertEvent, until it is moved to the archive: see alerts/mover.py
 LATEST_ALERT = b"hopsight/latest/"  # switch -> its last AlertEvent; put once for each `seq`
 DELIVERY = b"hopsight/delivery/"  # webhook -> Progress through the alerts

@@ -43,11 +43,14 @@ class Scan:
         archive = Archive(config.archive, (unlistable := list[str]()).append)
         present, listed, self._read = archive.segments(), [], archive.read
         self._retention_days, self._clock = config.archive.retention_days, 0.0
+        self.files_of_a_copy: set[str] = set()  # of this ledger, in another cluster
         try:
             etcd = stack.enter_context(contextlib.closing(Ledger(config))).etcd
             index, self._clock = ArchiveIndex(config, etcd), clock.read(etcd) or time.time()
             if listed := list(index.segments()):
                 index.prove()
+            self.files_of_a_copy = index.forked([*filter(self._is_kept, present)])
+            present = [segment for segment in present if segment.file not in self.files_of_a_copy]
             present += filter(self._is_kept, index.unlisted_ends())
             self._read, owned = index.read, owners.for_reading(config, etcd)
         except ArchiveUnavailable:

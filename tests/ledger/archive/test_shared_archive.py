@@ -11,8 +11,9 @@ from hopsight.base.records import LostWrites
 from hopsight.ledger.alerts.forgotten import unlisted_events
 from hopsight.ledger.archive import owners
 from hopsight.ledger.archive.files import SECONDS_PER_DAY, Archive, ArchiveUnavailable, Segment
+from hopsight.ledger.archive.index import ArchiveIndex
 from hopsight.ledger.archiver import Archiver
-from hopsight.ledger.rollback import note_loss
+from hopsight.ledger.rollback import note_loss, note_recovery
 from hopsight.ledger.scan import Scan
 from tests.ledger.conftest import Stores, wrong_clock
 from tests.ledger.test_whole_backups import move_to_archive, write_old_alerts
@@ -174,4 +175,20 @@ def test_a_cluster_that_is_restored_from_anothers_backup_drops_none_of_its_files
 def test_a_query_does_not_count_the_outcomes_of_a_cluster_that_was_restored_from_its_backup(twins):
     first, second, sealed = twins
     archive(second, 2)
+    assert rows_in(first) == len(sealed), "it has the other cluster's"
+
+
+def test_a_restored_cluster_counts_the_others_outcomes_only_up_to_its_first_look_at_the_archive(twins):
+    first, second, sealed = twins
+    ArchiveIndex(second.config, second.ledger.etcd).note_unlisted("api-0", time.time())
+    with wrong_clock(4):
+        archive(first, 2)
+    assert rows_in(second) == len(sealed), "those before are named later than the restore too, as by a wrong clock"
+    assert "a copy of this ledger" in second.command("query", "select count(*) from outcomes").stderr
+
+
+def test_a_query_still_leaves_out_a_copys_outcomes_after_the_stores_have_recovered(twins):
+    first, second, sealed = twins
+    archive(second, 2)
+    note_recovery(first.ledger.etcd, "a restart of all stores")
     assert rows_in(first) == len(sealed), "it has the other cluster's"

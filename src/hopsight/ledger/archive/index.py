@@ -124,6 +124,20 @@ class ArchiveIndex:
         """The files that `note_unlisted` has recorded. They may be gone."""
         return _ends_in(*self._etcd.read(get(keys.UNLISTED_ENDS)))
 
+    def forked(self, present: Sequence[Segment]) -> set[str]:
+        """The names of those files that a copy of this ledger has written, which a restore made in another cluster.
+        They are signed as ours, and not listed. So are the files that this ledger has lost, but those are from before
+        its present generation: by their names, or, whatever the clock said, by where `note_unlisted` found them to end.
+        """
+        wanted = keys.LEDGER_ID, keys.GENERATION, keys.LOST, keys.UNLISTED_ENDS, keys.LAST_SEGMENT
+        own, generation, loss, stored, newest = self._etcd.read(*map(get, wanted))
+        if not own or (loss and not (stored and stored[0].mod_revision > loss[0].mod_revision)):
+            return set()
+        owner, began_at = keys.without_checksum(own[0].value).decode(), keys.number_held(generation) / 1000
+        lost_to = max((end.last for end in _ends_in(stored)), default=0)
+        later = {it.file for it in present if it.owner == owner and it.archived_at > began_at and it.last > lost_to}
+        return later - {Segment.decode(entry.value).file for entry in newest} - {it.file for it in self.segments()}
+
     def own_id(self) -> str:
         """This ledger's ID, for the name of a new file."""
         return owners.own_id(self._etcd)

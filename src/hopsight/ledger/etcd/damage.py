@@ -10,6 +10,8 @@ from typing import Any
 # Clients act on the values under this, and write them back to every store. So each ends with a checksum.
 CHECKED = b"hopsight/checked/"
 TRIMMED_KEY = b"hopsight/trimmed"  # so does this number, unless an earlier release wrote it
+# The feed's end is how often this was put. Its value has that count too, unless an earlier release put it last.
+ALERT_COUNTER_KEY = b"hopsight/alerts"
 # A record in plain JSON has its checksum as a last field, which earlier releases pass over, and do not write.
 _FIELD = re.compile(rb',"checksum":"([0-9a-f]{8})"}')
 _FIELD_BYTES = len(',"checksum":"01234567"}')
@@ -54,6 +56,8 @@ def _is_damaged_listing(asked: Any, stored: Any) -> bool:
     if min(keys) < asked.key or (max(keys) >= end and end != b"\0") or len(set(keys)) < len(keys):
         return True
     if not (asked.sort_target or asked.sort_order) and keys != sorted(keys):
+        return True
+    if keys[0] == ALERT_COUNTER_KEY and stored[0].value not in (b"", b"%d" % stored[0].version):
         return True
     if asked.keys_only or (stored[0].value[:1] != b"{" and not keys[0].startswith((CHECKED, TRIMMED_KEY))):
         return False  # a listing has records of one kind
