@@ -608,3 +608,32 @@ A fault of 0.3% in a rack of two NICs would put that case back on real processes
 The drill now has that fault.
 
 In `test_two_clusters`, the stranger that marks a ledger first is now an api node and not a prober. That is as strict: since [LEDG21](bugs/LEDG21.md) a prober marks nothing, so the old form would check nothing.
+
+**The third fault of `two-buildings`** (`239dd50e`) was read by someone who did not write it. It is stricter than the drill before it: the seed, the limits and the other events are the same, `a-tor1` does have two NICs, and the test demands all three faults.
+Only `a-tor1` need no longer read healthy while it loses. But it is **not as strict as the drill of `ce5227de`,** which timed 0.1% in such a rack, where this times 0.3%. No drill shows the late pages of [FLEET1](bugs/FLEET1.md), so that bug must stay open.
+
+## The allowances that were too wide
+
+They were narrowed by someone who wrote none of them. Each new limit but the last has a case in `tests/lab/checks/`. The twenty files of simulations that are most about them passed unchanged.
+
+| allowance | now |
+| --- | --- |
+| `switched_off` for shut uplinks | only for a ToR. For it and for a switch that is off, only if the top switches make no copy of what they send down |
+| a switch that fell silent as another began to lose | only if it was switched off, the other is its twin, and either that one died or no loopback reaches the switch. A mirror that stops is no silence |
+| a queue like one with WRED | only if the wire shows that it dropped nothing but the hosts' replies |
+| `blind` for a prober that is cut off or down | only if that leaves a fabric with no prober. Any other failed node still excuses it |
+| `ambiguous_loss` at the twins of an unlisted switch | only while the readings lack that switch, and for the usual time afterwards |
+| `added_details.py` | it passes over only an update that adds a detail. One that takes a detail back, or changes it, counts |
+
+Two stay as they were. `downtime.at` is true, since nothing probes a fabric whose only prober is down; it is P5's wording that is too wide. `host_port_silent` cannot be held to one server, since a record has only a notice's kind and switch.
+
+## Tests that changed with the last fixes of paging and drains
+
+None has had a second reader.
+
+| what | why |
+| --- | --- |
+| `test_monitoring` waits for every store's fsync time | it raced with the third store's start ([MON9](bugs/MON9.md)). Its assertions are the same |
+| `test_power`, a switch that comes back while the ledger is away | it gave the hold no evidence, and so demanded the opposite of the test before it. It now passes a localizer's view through the stand-in, and also demands the page for a dead switch ([PAGE25](bugs/PAGE25.md)) |
+| `test_unknown_parts`, an empty rack that is off | it demanded [SAFE12](bugs/SAFE12.md)'s false `safe`. It now forbids that, and demands `safe` where gNMI shows the rack to be off |
+| `test_either`, a twin that begins to lose | the excused case now lacks IP-in-IP, and the old one must not be excused |
