@@ -122,3 +122,11 @@ def test_a_message_without_a_field_that_has_no_default_is_malformed():
 def test_no_two_kinds_of_array_are_alike():
     """An array is sent under the name of its dtype, so two equal ones could be taken for each other."""
     assert len(DIALECT.dtype_numbers) == len(DIALECT.readers.arrays)
+
+
+@pytest.mark.parametrize("is_newer", [False, True])
+def test_a_node_knows_whether_it_runs_beside_another_release(start: Start, is_newer: bool):
+    own, other = start(ANALYZER, DIALECT), start(LOCALIZER, NEWER if is_newer else DIALECT)
+    while not own.live(LOCALIZER):
+        carried(own, other, messages.Copies(np.zeros(0, COPY)))
+    assert own.is_of_mixed_releases(LOCALIZER) == is_newer and not own.is_of_mixed_releases(ANALYZER)

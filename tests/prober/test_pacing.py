@@ -200,3 +200,14 @@ def test_on_a_full_machine_a_busy_prober_is_soon_back_once_it_is_no_longer_held_
     pacer = BusyPacer(lean_pace=0.96)
     assert paces_with_room_for(pacer, 0.25, 40)[-1] < 0.3
     assert paces_with_room_for(pacer, 2, 16)[-1] >= 0.92
+
+
+@pytest.mark.parametrize(("before", "after", "pace"), [(8, 7, 0.96), (5, 4, 0.96), (2, 1, 0.625)])
+def test_a_busy_prober_takes_over_a_few_racks_at_the_pace_that_healthy_needs(before, after, pace):
+    pacer = BusyPacer(lean_pace=0.96, is_large=True)
+    pacer.share_out(before)
+    assert paces_with_room_for(pacer, 2, 10)[-1] == 1.0
+    pacer.share_out(after)
+    assert pacer.pace == pytest.approx(pace)
+    pacer.is_over_cap = True
+    assert paces_with_room_for(pacer, 2, 20)[-1] == 0.96, "or the cap would take what `healthy` needs"

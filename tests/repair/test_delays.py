@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from hopsight.base.repairs import DelayReport
+from hopsight.base.repairs import DelayReport, RoundTrips
 from hopsight.ledger.repairs import delays as stored
 from hopsight.repair.delays import Delays
 from hopsight.topology.load import build_fabric
@@ -34,3 +34,12 @@ def test_a_rack_whose_replies_take_seconds_has_no_figures(scene_of):
     scene.notice("hosts_overloaded", "tor-0-1")
     table = delays.table(scene.picture, 1.0)
     assert [rack for rack, ms in zip(table.racks, table.p50_ms["default"], strict=True) if ms is None] == ["tor-0-1"]
+
+
+def test_a_prober_with_several_stretches_of_racks_reports_on_those_alone(scene_of):
+    scene, delays, times = scene_of(), Delays(["default"]), np.full((1, 1), 0.25)
+    delays.take({}, 0.0)
+    report = DelayReport(scene.fabric.fingerprint, 0, times, times, [], more=(RoundTrips(2, 2 * times, 3 * times),))
+    delays.take({"p": (1, stored.encode(report))}, 1.0)
+    known = np.nan_to_num(delays.seconds(scene.picture, 1.0))[:, :4, 0]
+    assert known.tolist() == [[0.25, 0, 0.5, 0], [0.25, 0, 0.75, 0]]

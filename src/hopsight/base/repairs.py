@@ -133,6 +133,14 @@ class Pause(BaseModel, frozen=True):
         return f"{held}. The pause begins there"
 
 
+class RoundTrips(NamedTuple):
+    """Those of one stretch of racks, as in DelayReport."""
+
+    first_rack: int
+    p50_s: np.ndarray
+    p99_s: np.ndarray
+
+
 @dataclass(frozen=True)
 class DelayReport:
     """One prober's round trips. Each array has a row for each of its racks, and a column for each class."""
@@ -143,3 +151,8 @@ class DelayReport:
     p99_s: np.ndarray
     queues: list[StandingQueue]
     pauses: tuple[Pause, ...] = ()
+    more: tuple[RoundTrips, ...] = ()  # for any other stretches that it has, while a prober is away
+
+    @property
+    def stretches(self) -> list[RoundTrips]:
+        return [RoundTrips(self.first_rack, self.p50_s, self.p99_s), *self.more]

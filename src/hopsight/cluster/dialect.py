@@ -82,6 +82,10 @@ class Interpreter:
         description = b"" if self.own.id in (theirs, learnt) else self.own.description
         return [self.own.id, theirs * (theirs in self._readers), len(description)], description
 
+    def differs(self, peer: str) -> bool:
+        """Whether a peer's last header was in another dialect."""
+        return self._peers.get(peer, (self.own.id,))[0] != self.own.id
+
     def hear(self, peer: str, dialect: int, learnt: int, description: memoryview) -> Readers | None:
         """The readers for a peer's messages; None until it has described its dialect, which it does on hearing ours."""
         self._peers[peer] = dialect, learnt

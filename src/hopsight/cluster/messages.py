@@ -6,6 +6,7 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 
 from hopsight.base.jit import step
+from hopsight.plan.restriction import spans
 from hopsight.plan.rounds import SEGMENT, Avoided
 from hopsight.topology.routes import MAX_HOPS
 
@@ -242,6 +243,23 @@ class Baseline(NamedTuple):
     side_links: tuple[SideCounts, ...] = ()
     unlooped_s: float = 0.0  # for so long hosts have answered and no loopback has come home, in a wide fabric
     lean_pace: float = 0.0  # of its own fabric's plan: see plan/rates.py. An older prober gives none
+    # For each rack, if it has several stretches: whether it lies between them. Such a rack's rows are all zero.
+    is_others: np.ndarray = np.zeros(0, bool)
+
+    def own_racks(self) -> np.ndarray:
+        """The numbers of the racks that it tells of."""
+        places = np.flatnonzero(~self.is_others) if len(self.is_others) else np.arange(len(self.racks))
+        return self.first_rack + places
+
+    def stretches(self) -> list["Baseline"]:
+        """The same report for each stretch of its racks alone."""
+        if not len(self.is_others):
+            return [self]
+        names, parts = ("racks", "hosts", "noticing", "were_mute"), []
+        for some in spans(range(len(self.racks)), self.is_others):
+            rows = {name: getattr(self, name)[some.start : some.stop] for name in names}
+            parts.append(self._replace(first_rack=self.first_rack + some.start, is_others=self.is_others[:0], **rows))
+        return parts
 
 
 class Boosted(NamedTuple):

@@ -175,6 +175,7 @@ def _baseline(baseline: Baseline, cell: Renumbering, classes: int) -> Baseline:
         hosts=by_rack(baseline.hosts),
         noticing=by_rack(baseline.noticing),
         were_mute=by_rack(baseline.were_mute),
+        is_others=~by_rack(~baseline.is_others),
         loopbacks=_counts(baseline.loopbacks, cell, cell.nodes, 2 * WAYS * classes),
         repeated=_counts(baseline.repeated, cell, cell.nodes, WAYS * classes),
         silent_nics=remaining(cell.nics, baseline.silent_nics),

@@ -151,6 +151,10 @@ class Transport:
     def live(self, role: str) -> list[str]:
         return self._liveness.live(role)
 
+    def is_of_mixed_releases(self, *roles: str) -> bool:
+        """Whether any live node of those roles has other messages than this one, as during an upgrade."""
+        return any(self._interpreter.differs(f"{role}/{name}") for role in roles for name in self.live(role))
+
     def awaits(self, role: str) -> bool:
         return self._liveness.awaits(role, self._collected_at)
 

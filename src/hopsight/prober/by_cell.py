@@ -43,7 +43,7 @@ class ReportsByCell:
         of_key = cells.of_switch[baseline.loopbacks["key"] // keys]
         order = np.argsort(of_key, kind="stable")
         loopbacks, starts = pick(baseline.loopbacks, order), np.searchsorted(of_key[order], np.arange(len(cells) + 1))
-        racks = baseline.first_rack + np.arange(len(baseline.racks))
+        racks = baseline.own_racks()
         sampled = racks[cells.is_sampled[self._site.fabric.first_tor + racks]]
         with_racks, without = {*self._cell_of_rack[racks].tolist()}, self._of_racks(0, baseline, racks[:0])
         of_repeat = cells.of_switch[baseline.repeated["key"] // (keys // 2)]
@@ -83,6 +83,7 @@ class ReportsByCell:
             unheard_nics=own(baseline.unheard_nics),
             noticing=noticing.astype(np.float32),
             were_mute=summed(baseline.were_mute) if baseline.were_mute.any() else baseline.were_mute[:0],
+            is_others=members == 0 if len(baseline.is_others) else baseline.is_others,
         )
 
 

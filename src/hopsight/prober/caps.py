@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopsight.base.jit import hot, inner, kernel, signed
+from hopsight.plan.racks import Racks, are_among
 from hopsight.plan.restriction import Restriction
 from hopsight.plan.rounds import NICS, RACKS, REPEAT, SEGMENT, SWITCHES, nic_of, rack_turn
 from hopsight.plan.site import Site
@@ -88,12 +89,11 @@ class NicCaps:
         self._accounts["in_second"] += withheld - self._withheld
         self.load, self._withheld = load, withheld
 
-    def own(self, racks: range, now: float) -> None:
+    def own(self, racks: Racks, now: float) -> None:
         """Notes which racks this prober now has. A rack that is handed over gets no more follow-up from its old prober,
         and at first little from its new one, since the baselines of the two overlap."""
-        since, mine = np.full_like(self._owned_since, math.inf), slice(racks.start, racks.stop)
-        since[mine] = np.minimum(self._owned_since[mine], now)
-        self._owned_since = since
+        is_mine = are_among(np.arange(len(self._owned_since)), racks)
+        self._owned_since = np.where(is_mine, np.minimum(self._owned_since, now), math.inf)
 
     def share(self, racks: range, now: float) -> None:
         """Notes that another prober is taking these racks over. Any that are still ours get as little follow-up as if

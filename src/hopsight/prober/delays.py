@@ -12,9 +12,10 @@ import numpy as np
 from hopsight.base.jit import hot, inner, signed
 from hopsight.base.pages import untouched_zeros
 from hopsight.base.records import INDEX_BITS, MAX_BATCH
-from hopsight.base.repairs import DelayReport, Pause, StandingQueue
+from hopsight.base.repairs import DelayReport, Pause, RoundTrips, StandingQueue
 from hopsight.cluster.messages import CHANGED, PROMPT
 from hopsight.plan.classes import parts_of
+from hopsight.plan.racks import Racks, stretches_of
 from hopsight.plan.rounds import STEP_S, aim, is_pinned, key_of
 from hopsight.plan.site import Site
 from hopsight.prober.flight import Flights
@@ -66,11 +67,12 @@ class Delays:
         self._sample, self._timing_s = flights.sample, TIMING_S if site.batching == 1 else LARGE_FLEET_TIMING_S
         self._next_slice, self._timed_at = 0, 0.0
         self._sample.begin(self._sample.counts["stride"].item() or FIRST_STRIDE)
-        self._quick_s, self._racks = 0.0, range(0)  # no loopback that came home sooner can have waited in a queue
+        self._quick_s = 0.0  # no loopback that came home sooner can have waited in a queue
+        self._racks: Racks = range(0)
         self.pauses = Pauses(site, flights.lags) if site.probing.has_lossless else None
         self._last: DelayReport | None = None
 
-    def take_over(self, old: "Delays", change: Renumbering, racks: range) -> None:
+    def take_over(self, old: "Delays", change: Renumbering, racks: Racks) -> None:
         """Continues the samples that were kept for the previous topology. `racks` are this prober's now."""
         carry(np.append(change.racks, len(self._kept)), old._counts, self._counts)
         carry(change.racks, old._kept, self._kept)
@@ -114,9 +116,19 @@ class Delays:
             self._counts, self._ports, self._witnesses, self._totals, self._route, self._node, self._quick_s,
         )  # fmt: skip
 
-    def report(self, racks: range, since: float) -> DelayReport:
-        """The round trips since the last report. A rack with few replies also keeps a share of its earlier ones, unless
-        most of the new ones are slower than nearly all of those."""
+    def report(self, racks: Racks, since: float) -> DelayReport:
+        """The round trips since the last report."""
+        first, *more = map(self._round_trips, stretches_of(racks))
+        self._racks, (queues, pauses) = racks, self._queues(since)
+        self._totals["late"] = self._totals["quick"] = 0
+        if (looped := np.cumsum(self._counts[-1].sum(axis=0)))[-1] >= LEAST_TIMED:
+            self._quick_s, self._counts[-1] = float(_quantile_s(looped, 0.01)) + QUEUE_S / 2, 0
+        self._last = DelayReport(self._site.fabric.fingerprint, *first, queues, pauses, tuple(more))
+        return self._last
+
+    def _round_trips(self, racks: range) -> RoundTrips:
+        """A rack with few replies also keeps a share of its earlier ones, unless most of the new ones are slower than
+        nearly all of those."""
         counts, kept = self._counts[racks.start : racks.stop], self._kept[racks.start : racks.stop]
         new = (counts - kept).clip(0)
         has_slowed = _quantile_s(np.cumsum(new, axis=-1), 0.5) > _quantile_s(np.cumsum(kept, axis=-1), 0.99)
@@ -126,14 +138,10 @@ class Delays:
         # Replies that take seconds are not timed. So where few new ones were, the earlier ones say nothing of now.
         is_known = (timed >= LEAST_TIMED) & (timed > kept.sum(axis=-1) * (1 + LEAST_NEW) + 0.5)
         p50_s, p99_s = (np.where(is_known, _quantile_s(below, share), np.nan) for share in (0.5, 0.99))
-        shares = np.minimum(FADE, TIMED_KEPT / timed.clip(1)) * (racks == self._racks)
+        shares = np.minimum(FADE, TIMED_KEPT / timed.clip(1)) * (racks in stretches_of(self._racks))
         counts *= shares[..., None]
-        kept[:], self._racks, (queues, pauses) = counts, racks, self._queues(since)
-        self._totals["late"] = self._totals["quick"] = 0
-        if (looped := np.cumsum(self._counts[-1].sum(axis=0)))[-1] >= LEAST_TIMED:
-            self._quick_s, self._counts[-1] = float(_quantile_s(looped, 0.01)) + QUEUE_S / 2, 0
-        self._last = DelayReport(self._site.fabric.fingerprint, racks.start, p50_s, p99_s, queues, pauses)
-        return self._last
+        kept[:] = counts
+        return RoundTrips(racks.start, p50_s, p99_s)
 
     def news(self, now: float) -> DelayReport | None:
         """The last report again, if the pauses have changed since. Those do not wait for the next."""

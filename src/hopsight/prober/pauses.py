@@ -16,6 +16,7 @@ from hopsight.base.jit import hot, signed
 from hopsight.base.repairs import Pause
 from hopsight.cluster.messages import LATE, PROMPT
 from hopsight.plan.classes import parts_of
+from hopsight.plan.racks import Racks
 from hopsight.plan.rounds import SWITCHES
 from hopsight.plan.site import Site
 from hopsight.prober.rows import Round
@@ -60,14 +61,14 @@ class Pauses:
     def found(self) -> list[Pause]:
         return [named.pause for _, named in sorted(self._named.items())]
 
-    def take_over(self, old: "Pauses", change: Renumbering, racks: range) -> None:
+    def take_over(self, old: "Pauses", change: Renumbering, racks: Racks) -> None:
         """Continues the accounts that were kept for the previous topology."""
         self._rounds, self._read_until = old._rounds, old._read_until
         self._move(change.nics[old._nics.start : old._nics.stop], self._nics_of(racks))
         named = ((int(change.nics[nic]), column, each) for (nic, column), each in old._named.items())
         self._named = {(nic, column): each for nic, column, each in named if nic != NONE}
 
-    def follow(self, rounds: Iterable[Round], racks: range, now: float) -> None:
+    def follow(self, rounds: Iterable[Round], racks: Racks, now: float) -> None:
         """Reads a round of the baseline once its last reply can have come."""
         due = (sent for sent in rounds if sent.is_baseline and self._read_until < sent.ended_at < now - HOST_TIMEOUT_S)
         if not (sent := next(due, None)):
@@ -86,7 +87,8 @@ class Pauses:
         _add_up(sent.plan.segments, sent.rows, self._lags[sent.offset :], self.columns, self._nics.start, sums)
         return np.array(sums.T, np.float64, order="C")
 
-    def _nics_of(self, racks: range) -> range:
+    def _nics_of(self, racks: Racks) -> range:
+        """With any that lie between its stretches, which are never timed."""
         return range(*self._site.fabric.rack_start[[racks.start, racks.stop]].tolist())
 
     def _move(self, numbers: np.ndarray, nics: range) -> None:

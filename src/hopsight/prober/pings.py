@@ -7,6 +7,7 @@ shows that it is not dead. No reply shows nothing, since many switches filter su
 import numpy as np
 
 from hopsight.cluster.messages import PROMPT
+from hopsight.plan.racks import Racks
 from hopsight.plan.restriction import Restriction
 from hopsight.plan.rounds import BOOST, NICS, SEGMENT, THRIFTY, segment
 from hopsight.plan.site import Site
@@ -23,7 +24,7 @@ class Pings:
         self._sent: list[Round] = []
         self._next_slice = 0
 
-    def segments(self, asked: tuple[str, ...], racks: range, restriction: Restriction, next_slice: int) -> np.ndarray:
+    def segments(self, asked: tuple[str, ...], racks: Racks, restriction: Restriction, next_slice: int) -> np.ndarray:
         """The pings for the `asked` ToRs that are above this prober's `racks`; none until a round is due."""
         fabric, rows = self._fabric, list[tuple]()
         for tor in (fabric.number.get(name, 0) for name in asked if next_slice >= self._next_slice):

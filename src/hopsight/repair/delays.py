@@ -69,10 +69,10 @@ class Delays:
             numbered = self._numbered = picture.fabric, {name: rack for rack, name in enumerate(racks)}
         number = numbered[1]
         for report, racks in self._fresh(picture, now):
-            if report.p50_s.shape[1] == len(self.classes):
-                own = np.array([number.get(name, NONE) for name in racks[report.first_rack :][: len(report.p50_s)]])
-                carry(own, report.p50_s, table[0])
-                carry(own, report.p99_s, table[1])
+            for trips in report.stretches if report.p50_s.shape[1] == len(self.classes) else ():
+                own = np.array([number.get(name, NONE) for name in racks[trips.first_rack :][: len(trips.p50_s)]])
+                carry(own, trips.p50_s, table[0])
+                carry(own, trips.p99_s, table[1])
         # The latest replies are not timed, so such a rack's figures would be those of its quickest hosts.
         overloaded = {notice.switch for notice in picture.notices if notice.kind == "hosts_overloaded"}
         table[:, [number[name] for name in overloaded & number.keys()]] = np.nan

@@ -1,8 +1,10 @@
 """Each prober's last report of round trips."""
 
+from typing import Any
+
 import numpy as np
 
-from hopsight.base.repairs import DelayReport, Pause, StandingQueue
+from hopsight.base.repairs import DelayReport, Pause, RoundTrips, StandingQueue
 from hopsight.ledger import codec, keys
 from hopsight.ledger.etcd.calls import Etcd, get_under, put
 
@@ -12,12 +14,20 @@ def publish(etcd: Etcd, prober: str, report: DelayReport) -> None:
 
 
 def encode(report: DelayReport) -> bytes:
-    times = np.array([report.p50_s, report.p99_s], "<f4")
-    fields = {"topology": report.topology, "first_rack": report.first_rack, "shape": times.shape}
+    first, *more = map(_fields_of, report.stretches)
     queues, pauses = (
         [each.model_dump(exclude={"sentence"}) for each in found] for found in (report.queues, report.pauses)
     )
-    return codec.pack(**fields, times=times.tobytes(), queues=queues, pauses=pauses)
+    return codec.pack(topology=report.topology, **first, queues=queues, pauses=pauses, more=more)
+
+
+def _fields_of(trips: RoundTrips) -> dict[str, Any]:
+    times = np.array([trips.p50_s, trips.p99_s], "<f4")
+    return {"first_rack": trips.first_rack, "shape": times.shape, "times": times.tobytes()}
+
+
+def _round_trips(fields: dict[str, Any]) -> RoundTrips:
+    return RoundTrips(fields["first_rack"], *np.frombuffer(fields["times"], "<f4").reshape(fields["shape"]))
 
 
 def read(etcd: Etcd) -> dict[str, tuple[int, bytes]]:
@@ -28,7 +38,7 @@ def read(etcd: Etcd) -> dict[str, tuple[int, bytes]]:
 
 def decode(record: bytes) -> DelayReport:
     fields = codec.unpack(record)
-    p50_s, p99_s = np.frombuffer(fields["times"], "<f4").reshape(fields["shape"])
+    more = tuple(map(_round_trips, fields.get("more", ())))
     queues = [*map(StandingQueue.model_validate, fields["queues"])]
     pauses = tuple(map(Pause.model_validate, fields.get("pauses", ())))
-    return DelayReport(fields["topology"], fields["first_rack"], p50_s, p99_s, queues, pauses)
+    return DelayReport(fields["topology"], *_round_trips(fields), queues, pauses, more)

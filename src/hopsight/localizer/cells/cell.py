@@ -169,7 +169,7 @@ class CellEdge(Edge):
             total=float(orders.streams["runs"] @ each),
         )
         baselines = self._watch.evidence.baselines.fresh(now)
-        racks = {name: len(baselines[name].racks) for name in orders.probers if name in baselines}
+        racks = {name: len(baselines[name].own_racks()) for name in orders.probers if name in baselines}
         if not 0 < np.count_nonzero(owned_racks) <= sum(racks.values()) or len(domains_of(self._folding.fleet)) > 1:
             racks = {}
         found = {name: orders for name in orders.probers if racks.get(name) != 0}

@@ -228,7 +228,7 @@ class Surveyor:
         is_own = self._site.scope.owned[: len(self._site.fabric)]
         is_told = ~is_own[self._site.fabric.first_tor :]
         for told in fresh.values():
-            is_told[told.first_rack :][: len(told.racks)] = True
+            is_told[told.own_racks()] = True
         if is_told.all() and baselines.is_probed[: len(is_own)][is_own].all():
             self._all_probed = {name for name, told in fresh.items() if len(told.racks)}, now
         probers, at = self._all_probed

@@ -104,8 +104,8 @@ class Baselines:
                     self.resumed_at = now - baseline.seconds + baseline.idle_s
                 self._probed_at = now
             self._add_loopbacks(baseline, 1.0, self.counts)
-            if len(baseline.racks):
-                self._hear_of_racks(baseline, racks, now)
+            for part in baseline.stretches() if len(baseline.racks) else ():
+                self._hear_of_racks(part, slice(part.first_rack, part.first_rack + len(part.racks)), now)
 
     def _add_loopbacks(self, baseline: Baseline, seconds: float, sums: np.ndarray) -> np.ndarray:
         """Divided by `seconds`. Returns those that its prober sent likewise, by class and size."""
@@ -187,7 +187,7 @@ class Baselines:
         for name, baseline in self.fresh(now).items():
             racks, seconds = slice(baseline.first_rack, baseline.first_rack + len(baseline.racks)), baseline.seconds
             by_rack[racks] += (routed := baseline.racks / (seconds + 1e-3))
-            is_probed[racks] += has_probed(fabric, baseline) and not baseline.deaf
+            is_probed[baseline.own_racks()] += has_probed(fabric, baseline) and not baseline.deaf
             sent = self._add_loopbacks(baseline, float(np.float32(seconds + 1e-3)), rates) + routed.sum(axis=0)
             rates[len(fabric) + fabric.prober_names.index(name), [DOWN, UP]] = sent
         self.looped = rates.reshape(site.nodes, -1).sum(axis=1)

@@ -24,7 +24,7 @@ NO_LAPSE: Lapse = -math.inf, -math.inf
 def has_probed(fabric: Fabric, baseline: Baseline) -> bool:
     """Whether a report shows probes to its racks' hosts, or loopbacks if a rack has no host. Its other racks may all be
     excluded."""
-    is_empty = fabric.is_empty_rack[fabric.first_tor + baseline.first_rack :][: len(baseline.racks)]
+    is_empty = fabric.is_empty_rack[fabric.first_tor + baseline.own_racks()]
     return bool(baseline.hosts[:, SENT].any() or (len(baseline.loopbacks) and is_empty.any()))
 
 
@@ -45,13 +45,13 @@ class Lapses:
         self._idle_s[prober] += baseline.seconds if baseline.deaf else baseline.idle_s
         if not has_probed(self._fabric, baseline):
             return
-        racks = slice(baseline.first_rack, baseline.first_rack + len(baseline.racks))
+        racks = baseline.own_racks()
         number, probed_at = self._fabric.prober_names.index(prober), self._probed_at[racks]
         has_lapse = (now - probed_at > MISSED_REPORTS_S) | (self._probed_by[racks] != number)
         has_lapse = (has_lapse | (self._idle_s.pop(prober) > SLICE_S)) & (probed_at > -np.inf)
         if has_lapse.any():
-            self._of_rack[racks][has_lapse] = lapse = float(probed_at[has_lapse].min()), now
-            self._of_any_rack[self._domain_of[self._fabric.first_tor + racks.start]] = lapse
+            self._of_rack[racks[has_lapse]] = lapse = float(probed_at[has_lapse].min()), now
+            self._of_any_rack[self._domain_of[self._fabric.first_tor + racks[0]]] = lapse
         self._probed_at[racks], self._probed_by[racks] = now, number
 
     def hear_analyzer(self, analyzer: str, has_copies: bool, now: float) -> None:
