@@ -7,7 +7,7 @@ from collections import Counter
 from contextlib import closing
 from dataclasses import replace
 from itertools import compress
-from threading import Event
+from threading import Event, Timer
 
 import numpy as np
 import pytest
@@ -140,8 +140,7 @@ def test_the_wire_says_how_late_a_step_left_though_the_outlet_saw_no_delay(site,
     (flights, sent), (sender, _receiver) = round_of(site, [segment(RACKS, 0, 80, span=6)], 1), ends_of(wire)
     due_at = time.monotonic() - 3 * SLICE_S
     outlet = outlet_of(site, flights, wire, sender, due_at)
-    outlet.send(Slice([sent], 0, due_at))
-    assert outlet.late_steps[sent.rows["step"]].min() >= 2 * SLICE_STEPS
+    assert outlet.send(Slice([sent], 0, due_at)).late_steps[sent.rows["step"]].min() >= 2 * SLICE_STEPS
 
 
 @pytest.mark.parametrize("wire", ["rings", "rings, in one call", "udp"])
@@ -233,9 +232,45 @@ def test_a_slice_that_is_late_is_still_spread_out_so_that_it_meets_outages(site)
     outlet = Outlet(
         Writer(site, 0), flights.ring.rows, lambda lot: not times.extend(lot.trains["arrived_at"]), lambda: 100.25
     )
-    outlet.send_in_background(Slice([sent], 0, 100.0)).result()
-    assert min(times) == 100.25 and 0.004 < np.ptp(times) < 0.005
-    assert outlet.late_steps[0] == 1000 > outlet.late_steps[-1]
+    late_steps = outlet.send_in_background(Slice([sent], 0, 100.0)).result().late_steps
+    assert min(times) == 100.25 and 0.009 < np.ptp(times) < 0.01
+    assert late_steps[0] == 1000 and np.ptp(late_steps) <= 1
+
+
+def test_a_late_slice_is_hurried_only_if_the_next_is_waiting(site):
+    flights, sent = round_of(site, [segment(RACKS, 0, 1200, every=1)], 3)
+    go, spans_s = Event(), list[float]()
+
+    def send(lot: Packets) -> bool:
+        spans_s.append(float(np.ptp(lot.trains["arrived_at"])))
+        return go.wait()
+
+    outlet = Outlet(Writer(site, 0), flights.ring.rows, send, lambda: 100.25)
+    parts = [outlet.send_in_background(Slice([sent], number, 100.0 + number * SLICE_S)) for number in range(3)]
+    go.set()
+    _, hurried, _ = (part.result().late_steps for part in parts)
+    assert 0.004 < spans_s[1] < 0.005 and 0.009 < spans_s[2] < 0.01 and hurried[0] > hurried[-1] + 20
+
+
+@pytest.mark.parametrize(("late_s", "in_hand"), [(0.0, 2), (0.1, 3)], ids=["on time", "late, so that it can hurry"])
+def test_a_busy_probers_thread_has_its_next_slice_in_hand_while_it_sends_one(site, late_s, in_hand):
+    flights, sent = round_of(site, [segment(SWITCHES, 0, 20, visits=1)], in_hand)
+    wire, counters = HeldWire(), Counter()
+    sender = Sender(
+        wire, flights, [Outlet(Writer(site, 0), flights.ring.rows, wire.send, wire.now)], counters, 99, True
+    )
+    sender.due_at, timer = wire.now() - late_s, Timer(30, wire.go.set)  # in case it waits for the first
+    timer.start()
+    try:
+        for _ in range(3):
+            sender.send_slice([sent], wire.now())
+        assert sender.next_slice == in_hand and not wire.home
+    finally:
+        timer.cancel()
+        wire.go.set()
+    wire.clock += SLICE_S
+    sender.send_slice([sent], wire.now())
+    assert counters["probes_sent"] == len(wire.home) == 20 and sent.slices_sent == in_hand and sent.ended_at < math.inf
 
 
 @pytest.mark.parametrize("length", [0, 1, 31, 32, 33, 1452, 1479, 65535])

@@ -56,8 +56,9 @@ class NicLoad(NamedTuple):
 
 
 class NicCaps:
-    def __init__(self, site: Site, load: NicLoad) -> None:
-        self._site, self.load = site, load
+    def __init__(self, site: Site, load: NicLoad, ahead_s: float = SLICE_S) -> None:
+        """A round's last probes leave within `ahead_s` of being handed to the sender."""
+        self._site, self.load, self._ahead_s = site, load, ahead_s
         self._accounts = np.zeros(len(site.rack_of), ACCOUNT)
         self._owned_since = np.full(len(load.rate), math.inf)
         self._shared_at = np.full(len(load.rate), -math.inf)
@@ -126,7 +127,7 @@ class NicCaps:
         """Begins a round of follow-up; call it only once the last one has left. `late_s` is the most that the sender
         has been behind in the last second, which its baseline makes up for. Returns the follow-up a second that a NIC
         of each rack has room for."""
-        self._sent.append((now + SLICE_S, self._sending))
+        self._sent.append((now + self._ahead_s, self._sending))
         self._sending = self._sending[:0]
         while self._sent[0][0] < now - 1:
             _refund(self._accounts, self._sent.popleft()[1])
@@ -161,7 +162,7 @@ class NicCaps:
     def end_loan(self, now: float) -> None:
         """Starts the second after which lent probes are refunded. Call it once they have left."""
         if self._lent:
-            self._sent.append((now + SLICE_S, np.array(self._lent, CHARGE)))
+            self._sent.append((now + self._ahead_s, np.array(self._lent, CHARGE)))
             self._lent = []
 
     def shorten_runs(self, segments: np.ndarray) -> None:

@@ -32,6 +32,7 @@ class Sent(NamedTuple):
     is_whole: bool
     ended_at: float
     blind_failures: int  # of the failures, those of which it is not known which probes they took
+    late_steps: np.ndarray  # by how many steps each step left late
 
 
 class Socket(NamedTuple):
@@ -54,45 +55,53 @@ class Outlet:
         self.writer, self._rows, self._send, self._now, self._ring = writer, rows, send, now, ring
         self._due = np.zeros(len(writer.trains))  # when each train was to leave, before it was put off
         self._thread: ThreadPoolExecutor | None = None
-        self.late_steps = np.zeros(SLICE_STEPS, np.uint16)  # by how many steps each step of the last slice left late
+        self._newest = 0  # the number of the last slice that the thread was given
 
     def send(self, work: Slice, least_spread: float = 0.0) -> Sent:
         """Sends a slice. However late it is, it takes the share `least_spread` of its time."""
         timing = float(work.due_at), self._now() if least_spread else -np.inf, least_spread
         deadline, sent, failures, blind = float(min(each.deadline for each in work.rounds)), 0, 0, 0
-        self.late_steps[:] = 0
+        late_steps = np.zeros(SLICE_STEPS, np.uint16)
         if self._ring and (ring := self._ring()):
-            return self._send_on_ring(ring, work, timing, deadline)
+            return self._send_on_ring(ring, work, timing, deadline, late_steps)
         for packets, probes in self.writer.slice(work.rounds, work.number, self._rows, work.due_at):
             if (now := self._now()) > deadline:  # it was paused
-                return Sent(sent, failures, False, self._now(), blind)
+                return Sent(sent, failures, False, self._now(), blind, late_steps)
             _put_off(packets.trains, self._due, timing)
             taken = self._send(Packets(packets.data, packets.trains, deadline))
-            _note_lateness(packets.trains, self._due, timing[0], float(now), self.late_steps)
+            _note_lateness(packets.trains, self._due, timing[0], float(now), late_steps)
             sent, failures, blind = sent + probes, failures + (not taken), blind + (taken is False)
             if isinstance(taken, Refused):
                 self.writer.take_back(work.rounds, taken.offsets, self._rows)
-        return Sent(sent, failures, True, self._now(), blind)
+        return Sent(sent, failures, True, self._now(), blind, late_steps)
 
-    def _send_on_ring(self, ring: SendingRing, work: Slice, timing: Timing, deadline: float) -> Sent:
+    def _send_on_ring(
+        self, ring: SendingRing, work: Slice, timing: Timing, deadline: float, late_steps: np.ndarray
+    ) -> Sent:
         """Sends a slice in one compiled call, unless frames are refused. Each return to Python has two threads wait for
         the interpreter."""
         writer, done, sent, failures = self.writer, 0, 0, 0
         writer.room, (tables, visits) = room_of(ring), writer.begin_slice(*work[:2], self._rows, work.due_at)
         while done < visits:
             done, probes, gone, filled = _write_and_send(
-                done, visits, writer.trains, tables, ring, timing, deadline, self._due, self.late_steps
+                done, visits, writer.trains, tables, ring, timing, deadline, self._due, late_steps
             )
             sent, failures = sent + probes, failures + (gone < filled)
             if gone < filled:
                 writer.take_back(work.rounds, offsets_of(writer.trains[gone:filled]), self._rows)
                 if self._now() > deadline:
-                    return Sent(sent, failures, False, self._now(), 0)
-        return Sent(sent, failures, True, self._now(), 0)
+                    return Sent(sent, failures, False, self._now(), 0, late_steps)
+        return Sent(sent, failures, True, self._now(), 0, late_steps)
 
     def send_in_background(self, work: Slice) -> Future[Sent]:
         self._thread = self._thread or ThreadPoolExecutor(1, "sender", put_sender_first)
-        return self._thread.submit(self.send, work, LEAST_SPREAD)
+        self._newest = work.number
+        return self._thread.submit(self._send_in_turn, work)
+
+    def _send_in_turn(self, work: Slice) -> Sent:
+        """A late slice is hurried only if the next is waiting. Otherwise that would only lengthen the silence after it,
+        in which outages go unnoticed."""
+        return self.send(work, LEAST_SPREAD if self._newest > work.number else 1.0)
 
 
 @hot

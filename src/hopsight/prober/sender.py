@@ -12,7 +12,10 @@ from hopsight.prober.tuning import DEAF_S, LONGEST_DEBT_S, SLICE_STEPS, THREADED
 from hopsight.wire.trains import Packets, Refused
 
 EARLY_S, HOLD_S = 0.001, 0.002  # a slice is written this long before it is due; one that is held is tried again
-THREADED_EARLY_S = SLICE_S - EARLY_S  # with threads, the prober begins its work just after the slice before has begun
+# Measured: threads get each slice just after the last but one has begun. They then send evenly while the prober is held
+# up, and so meet short outages. Any earlier would only delay follow-up (journal/what-the-probers-send.md).
+THREADED_EARLY_S = 2 * SLICE_S - EARLY_S
+THREADED_SLICES = 3  # derived: in their hands at most. They hurry only if another waits as they begin one
 WINDOW_SLICES = round(WINDOW_S / SLICE_S)
 NEVER_SOUND = -1  # as a round's `own_drops`, it matches no count
 
@@ -44,10 +47,12 @@ class Sender:
         its other work while a slice leaves, where that work would hold up the next slice and bunch its probes."""
         self._is_threaded = is_threaded or len(outlets) > 1
         self._window_slices = round(THREADED_WINDOW_S / SLICE_S) if self._is_threaded else WINDOW_SLICES
+        self._in_hand = THREADED_SLICES if self._is_threaded else 1
+        self.ahead_s = self._in_hand * SLICE_S
         self._early_s = THREADED_EARLY_S if self._is_threaded else EARLY_S
         self._wire, self._flights, self._outlets, self._counters = wire, flights, outlets, counters
         self._max_rate, self._last_second, self._probes_in_second = max_rate, deque[SentSlice](), 0
-        self._under_way: tuple[Slice, float, list[Future[Sent]]] | None = None
+        self._under_way = deque[tuple[Slice, float, list[Future[Sent]]]]()
         self.next_slice, self.due_at = 0, -math.inf
         self.free_at = -math.inf  # when it last stopped waiting for its threads; no slice has begun sooner since
         self._moved_at = self._deaf_at = self._held_at = -math.inf
@@ -57,6 +62,7 @@ class Sender:
     def hear(self) -> float:
         """Reads every reply that is waiting. Returns the time after that."""
         flights = self._flights
+        self._collect()
         before = flights.newest_step
         while packets := self._wire.receive():
             matched, useless = flights.hear(packets, self.next_slice)
@@ -83,16 +89,20 @@ class Sender:
     def delay_s(self, now: float) -> float:
         """How late the prober is, and for how long a slice has now gone unanswered."""
         waited_s = now - self._sent_at(self._unanswered[0]) if self._unanswered and not self.is_deaf() else 0.0
-        return max(0.0, now - self.due_at) + max(0.0, waited_s)
+        return self._behind_s(now) + max(0.0, waited_s)
+
+    def _behind_s(self, now: float) -> float:
+        waiting = max(len(self._under_way) - 1, 0)
+        return max(0.0, now - self.due_at + waiting * SLICE_S)
 
     def late_s(self, now: float) -> float:
         """The most that it has been behind in the last second, of the time that it makes up for."""
-        return min(LONGEST_DEBT_S, max(0.0, now - self.due_at, *(sent.late_s for sent in self._last_second)))
+        return min(LONGEST_DEBT_S, max(0.0, self._behind_s(now), *(sent.late_s for sent in self._last_second)))
 
     def _would_pass_max_rate(self, rounds: list[Round], now: float) -> bool:
-        while self._last_second and self._last_second[0].ended_at < now - 1:
+        while self._last_second and self._last_second[0].ended_at < max(now, self.due_at - SLICE_S) - 1:
             self._probes_in_second -= self._last_second.popleft().probes
-        gone = self._probes_in_second
+        gone = self._probes_in_second + sum(sent.most_in_slice for work, *_ in self._under_way for sent in work.rounds)
         return bool(rounds) and gone > 0 and gone + sum(sent.most_in_slice for sent in rounds) > self._max_rate
 
     def send_slice(self, rounds: list[Round], now: float) -> float:
@@ -104,9 +114,11 @@ class Sender:
         if now < self.due_at - self._early_s:
             return self.due_at - self._early_s
         if self._under_way:
-            self.finish_slice()
+            rounds = [sent for sent in rounds if self._is_unfinished(sent)]
+            self._collect(self._in_hand - 1 if rounds else 0)
             now = self.free_at = self._wire.now()
-        self.due_at = max(self.due_at, now - LONGEST_DEBT_S * bool(rounds))
+        debt_s = LONGEST_DEBT_S - (self.ahead_s - SLICE_S)  # what its threads have in hand is owed too
+        self.due_at = max(self.due_at, now - debt_s * bool(rounds))
         for sent in rounds:
             if now + SLICE_S > sent.deadline and sent.ended_at == math.inf:
                 self._cut_short(sent, now)
@@ -132,12 +144,21 @@ class Sender:
             return
         steady = work._replace(rounds=[sent for sent in rounds if sent.is_baseline])
         others = [outlet.send_in_background(steady) for outlet in self._outlets[1:] if steady.rounds]
-        self._under_way = work, now, [self._outlets[0].send_in_background(work), *others]
+        began_at = max(now, work.due_at - SLICE_S)
+        self._under_way.append((work, began_at, [self._outlets[0].send_in_background(work), *others]))
+
+    def _is_unfinished(self, sent: Round) -> bool:
+        """Whether the round has slices that no thread has been given."""
+        return sent.slices_sent + sum(sent in work.rounds for work, *_ in self._under_way) < sent.slices
 
     def finish_slice(self) -> None:
         """Waits for any thread that is still sending."""
-        if self._under_way:
-            (work, began_at, parts), self._under_way = self._under_way, None
+        self._collect(0)
+
+    def _collect(self, most_left: float = math.inf) -> None:
+        """Takes note of the slices that have left. It waits until no more than so many have not."""
+        while self._under_way and (len(self._under_way) > most_left or all(it.done() for it in self._under_way[0][2])):
+            work, began_at, parts = self._under_way.popleft()
             self._finish(work, began_at, [part.result() for part in parts])
 
     def _finish(self, work: Slice, began_at: float, parts: list[Sent]) -> None:
@@ -155,7 +176,7 @@ class Sender:
         for sent in work.rounds:
             if not all(part.is_whole for part in parts):
                 self._cut_short(sent, began_at)
-            sent.late_steps[sent.slices_sent] = self._outlets[0].late_steps  # that outlet has all the marked probes
+            sent.late_steps[sent.slices_sent] = parts[0].late_steps  # that outlet has all the marked probes
             sent.started_at, sent.slices_sent = min(sent.started_at, began_at), sent.slices_sent + 1
             if sent.slices_sent == sent.slices:
                 sent.ended_at = ended_at
