@@ -12,7 +12,7 @@ from hopsight.prober.outlet import Outlet
 from hopsight.prober.pacer import LEAST_FOLLOW_UP, MOST_FOLLOW_UP, BusyPacer, Pacer
 from hopsight.prober.rows import SLICE_S
 from hopsight.prober.sender import WINDOW_SLICES, Sender
-from hopsight.prober.tuning import DEAF_S, SLICE_STEPS
+from hopsight.prober.tuning import DEAF_S, SLICE_STEPS, STARVED_PACE
 from hopsight.prober.writer import Writer
 from hopsight.wire.trains import Packets, pack, unpack
 
@@ -211,3 +211,27 @@ def test_a_busy_prober_takes_over_a_few_racks_at_the_pace_that_healthy_needs(bef
     assert pacer.pace == pytest.approx(pace)
     pacer.is_over_cap = True
     assert paces_with_room_for(pacer, 2, 20)[-1] == 0.96, "or the cap would take what `healthy` needs"
+
+
+def test_in_a_large_fleet_top_ups_go_before_the_baseline_and_only_for_a_lasting_delay():
+    pacer = BusyPacer(lean_pace=0.96, is_large=True)
+    assert {pacer.review(delay_s, load=1.3) or pacer.top_up_share for delay_s in [0, 0.25, 0, 0.25, 0]} == {1.0}
+    steps = [pacer.review(0.25, load=1.3) or (pacer.top_up_share, pacer.pace) for _ in range(10)]
+    assert all(share == 0 or pace >= 0.96 for share, pace in steps) and steps[-1][1] < 0.9
+    assert [pacer.review(0.0, load=0.9) or pacer.top_up_share for _ in range(30)][-1] == 1.0
+
+
+def test_in_a_large_fleet_a_prober_that_stays_late_whatever_it_sheds_keeps_enough_to_find_faults():
+    pacer = BusyPacer(lean_pace=0.96, is_large=True)
+    assert min(pacer.review(0.25, load=1.8) or pacer.pace for _ in range(100)) > 0.55 > STARVED_PACE
+
+
+@pytest.mark.parametrize("most", [0.65, 0.8])
+def test_in_a_large_fleet_a_prober_that_cannot_reach_healthy_is_not_late_for_good(most):
+    pacer, late_s, steps = BusyPacer(lean_pace=0.96, is_large=True), 0.0, []
+    for _ in range(200):
+        before_s, late_s = late_s, min(max(late_s + 0.5 * (1 - most / pacer.pace), 0), 0.25)
+        pacer.is_losing_time = pacer.pace > most and late_s >= before_s
+        steps.append(pacer.review(late_s, load=1.3) or (late_s, pacer.pace))
+    late_s, pace = np.mean(steps[40:], axis=0)
+    assert late_s < 0.1 and pace > 0.95 * most
