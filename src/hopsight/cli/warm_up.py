@@ -202,6 +202,7 @@ def warm_up_localizer() -> None:
     size_of.py_func(losses[0], fault["pattern"])
     warm_up_controls(watch.evidence)
     warm_up_findings(watch.evidence)
+    watch.dispatcher.traced.add(losses, losses, 0.0)
     watch.surveyor.traffic.add(nics, nics, 0.0)
     watch.evidence.flows.is_black_hole(watch.evidence.known.faults[TOR], False, 1.0)
     watch.dispatcher.orders([], 1.0)
@@ -257,7 +258,8 @@ def warm_up_controls(evidence: Evidence) -> None:
     evidence.flows.lost_through(TOR, 0.0)
     evidence.known.set(TOR, None)
     uncopied.sort_out(evidence.known, fault, rows[:0])
-    evidence.links.troubled = np.zeros(1, np.int64)
+    evidence.links.troubled, none = np.zeros(1, np.int64), np.zeros(0, CROSSING)
+    evidence.add(messages.Evidence(np.zeros(0, LOSS), none, np.zeros(0, np.int32), none, 0.0, 0.0), 1.0)
     evidence.review(1.0)
 
 

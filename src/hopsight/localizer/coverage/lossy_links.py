@@ -5,12 +5,13 @@ import math
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
 from hopsight.base.jit import kernel
 from hopsight.cluster.messages import SCATTERED, SILENT_HOST, TAIL, UNMARKED
 from hopsight.localizer.bounds.healthy import PERIODS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import explain
-from hopsight.localizer.evidence.losses import HOST, NEGLIGIBLE, SHORT_ROW, LossLog, last_hops, next_hops, shortened
+from hopsight.localizer.evidence.losses import HOST, NEGLIGIBLE, SHORT_ROW, LossLog, shortened
 from hopsight.localizer.evidence.places import ENTERING, LEAVING, PROBES
 from hopsight.localizer.inference.policed import may_be_policed_further_on, may_be_policers
 from hopsight.localizer.tuning import (
@@ -37,21 +38,18 @@ class LossyLinks:
         # The links that have lately lost a probe, in order; and the marked probes that had crossed each by then:
         # pinned loopbacks, or on a bundle all the others.
         self._links, self._crossed = np.zeros(0, np.int64), np.zeros((0, len(self._moments)))
+        folding = evidence.site.scope.folding
+        self._cell = (
+            (folding.is_stand_in, folding.owned) if folding else tuple(np.zeros((2, evidence.site.nodes), bool))
+        )
         self.lossy: list[int] = []  # those that seem to lose what is due an alert
 
     def add(self, rows: np.ndarray) -> None:
         """Logs the losses that may count against a link. What a host drops seems lost further up whenever its ToR's
         copies go missing. So routed probes count only on bundles, of which loopbacks test one member, and only those
         that their hosts can hardly have lost."""
-        is_placed = rows["loss"]["nic"] < 0
-        if any(self._evidence.site.rates.bundled):
-            is_placed |= rows["path"]["weights"][..., HOST].max(axis=1, initial=0) < NEGLIGIBLE * WIDE_MARGIN
-        is_placed &= rows["loss"]["flags"] & (UNMARKED | SILENT_HOST) == 0
-        if folding := self._evidence.site.scope.folding:  # a stand-in's link may be shut, and only its own cell knows
-            ends = np.array([last_hops(rows)["node"], next_hops(rows)["node"]])
-            is_foreign = folding.is_stand_in[ends].any(axis=0) & ~folding.owned[ends].any(axis=0)
-            is_placed &= ~is_foreign | (rows["loss"]["flags"] & (SCATTERED | TAIL) != 0) | (rows["loss"]["nic"] >= 0)
-        self._log.add(shortened(rows, is_placed & (rows["explained"] < LOUD)))
+        if len(which := _may_count(rows, *self._cell, any(self._evidence.site.rates.bundled))):
+            self._log.add(shortened(rows, which))
 
     def review(self, now: float) -> None:
         evidence, rows = self._evidence, self._log.after(now - WINDOW_S)
@@ -60,12 +58,12 @@ class LossyLinks:
         each, which, counts = np.unique(links, return_inverse=True, return_counts=True)
         self._count_probes(each, now)
         odds = _odds(self._due(each), self._moments, self._crossed, rows, numbers, which)
-        is_still = np.isin(each, self.lossy) & (counts > 1) & (odds > 0)
+        is_still = are_among(each, self.lossy) & (counts > 1) & (odds > 0)
         self.lossy = each[is_still | ((counts > 2) & (odds > HEALTHY_ODDS))].tolist()
 
     def _count_probes(self, links: np.ndarray, now: float) -> None:
         places, crossed = self._evidence.places, np.zeros((len(links), len(self._moments)))
-        crossed[np.isin(links, self._links), :-1] = self._crossed[np.isin(self._links, links), 1:]
+        crossed[are_among(links, self._links), :-1] = self._crossed[are_among(self._links, links), 1:]
         leaving = places.of_port[links, 0] + LEAVING
         rates = places.summed_rates(leaving, PROBES, now, routed=False)
         if (is_bundle := self._are_bundles(links)).any():
@@ -92,6 +90,25 @@ class LossyLinks:
         site = self._evidence.site
         lower = 2 * np.maximum(site.graph.owner[links], site.graph.peer[links]) + UPPER
         return np.asarray(LINK_SHARE * site.promise.loss * (site.graph.sides[lower + 1] - site.graph.sides[lower]))
+
+
+@kernel
+def _may_count(rows, is_stand_in, owned, has_bundles):
+    is_so = np.zeros(len(rows), np.bool_)
+    for number, row in enumerate(rows):
+        loss, path = row["loss"], row["path"]
+        if loss["flags"] & (UNMARKED | SILENT_HOST) or row["explained"] >= LOUD:
+            continue
+        if loss["nic"] >= 0:
+            is_so[number] = has_bundles
+            for hop in path[: row["hops"]]:
+                is_so[number] &= hop["weights"][HOST] < NEGLIGIBLE * WIDE_MARGIN
+            continue
+        # A stand-in's link may be shut, and only its own cell knows.
+        last, ahead = path[row["seen_at"]]["node"], path[min(row["seen_at"] + 1, row["hops"] - 1)]["node"]
+        is_foreign = (is_stand_in[last] or is_stand_in[ahead]) and not (owned[last] or owned[ahead])
+        is_so[number] = not is_foreign or loss["flags"] & (SCATTERED | TAIL) != 0
+    return np.flatnonzero(is_so)
 
 
 @kernel

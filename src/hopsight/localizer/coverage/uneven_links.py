@@ -50,10 +50,8 @@ class UnevenLinks:
         looped[:] = counts[: len(fabric), BOUNCE].sum(axis=(1, 2))
         looped[: fabric.first_tor] += counts[: fabric.first_tor, UP].sum(axis=(1, 2))
         explain(evidence.known, rows)
-        is_on_route = np.arange(rows["path"].shape[1]) < rows["hops"][:, None]
-        is_policed = (np.isfinite(evidence.policers.limits[LOOPBACKS, rows["path"]["node"]]) & is_on_route).any(axis=1)
-        rows = take(rows, (rows["explained"] < BACKGROUND) & ~is_policed)
-        rows = take(rows, np.sort(np.unique(rows["loss"]["key"], return_index=True)[1]))  # each route counts once
+        which = _unexplained(evidence.policers.limits[LOOPBACKS], rows)
+        rows = take(rows, which[np.sort(np.unique(rows["loss"]["key"][which], return_index=True)[1])])  # one per route
         if_due = LINK_SHARE * evidence.site.promise.loss * self._looped.sum(axis=0, dtype=float)
         graph, owned = evidence.site.graph, evidence.site.scope.owned
         odds = _odds(graph, evidence.links.table, self._avoided_at, rows, if_due, now - WINDOW_S)
@@ -86,3 +84,14 @@ def _odds(graph, links, avoided_at, rows, if_due, since):
         if steady[link] - usual > LEAST_SHARE * if_due[lower]:
             odds[link] = steady[link] * math.log(steady[link] / mean) + others * math.log(usual / mean + 1e-9)
     return odds
+
+
+@kernel
+def _unexplained(limits, rows):
+    """The rows that met no known fault, and no policer."""
+    is_so = np.zeros(len(rows), np.bool_)
+    for number, row in enumerate(rows):
+        is_so[number] = row["explained"] < BACKGROUND
+        for hop in row["path"][: row["hops"]]:
+            is_so[number] &= limits[hop["node"]] == np.inf
+    return np.flatnonzero(is_so)

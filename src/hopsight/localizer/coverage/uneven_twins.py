@@ -7,6 +7,7 @@ those of its twins, whose probes go on to the same racks and meet the same cause
 
 import numpy as np
 
+from hopsight.base.jit import hot
 from hopsight.cluster.messages import LARGE, UNMARKED
 from hopsight.localizer.bounds.healthy import PERIODS
 from hopsight.localizer.coverage.uneven_links import APART_S, LEAST_SHARE
@@ -26,15 +27,7 @@ class UnevenTwins:
         self.lossy: list[int] = []
 
     def add(self, rows: np.ndarray) -> None:
-        losses, counts = rows["loss"], self._counts[self._period]
-        is_such = (losses["nic"] >= 0) & (losses["large"] > 0) & (losses["flags"] == UNMARKED)
-        if len(which := np.flatnonzero(is_such & (rows["explained"] < BACKGROUND))):
-            nodes, at = rows["path"]["node"][which, 1 : self._evidence.site.fabric.levels], rows["sent_by"][0]
-            nodes = nodes[(nodes >= 0) & (nodes < len(self._group))]
-            np.add.at(counts[LOST], nodes, 1)
-            nodes = nodes[at > self._lost_at[nodes] + APART_S]
-            counts[APART, nodes] += 1
-            self._lost_at[nodes] = at
+        _count(rows, self._evidence.site.fabric.levels, self._counts[self._period], self._lost_at)
 
     def review(self) -> None:
         """Updates `lossy`; call it once in each period."""
@@ -55,3 +48,18 @@ class UnevenTwins:
         # A spine's losses also set the leaves of its plane apart from their twins, though by less.
         graph, worse = evidence.site.graph, {node: uneven[odds[uneven] > odds[node]] for node in uneven.tolist()}
         self.lossy = [node for node in worse if not np.isin(worse[node], graph.peer[ports_of(graph, node)]).any()]
+
+
+@hot
+def _count(rows, levels, counts, lost_at):
+    """Counts the lost large probes of the baseline at each switch on their way down. The rows are of one look."""
+    for row in rows:
+        loss = row["loss"]
+        if loss["nic"] < 0 or not loss["large"] or loss["flags"] != UNMARKED or row["explained"] >= BACKGROUND:
+            continue
+        for hop in row["path"][1:levels]:
+            if 0 <= hop["node"] < len(lost_at):
+                counts[LOST, hop["node"]] += 1
+                if row["sent_by"] > lost_at[hop["node"]] + APART_S:
+                    counts[APART, hop["node"]] += 1
+                    lost_at[hop["node"]] = row["sent_by"]

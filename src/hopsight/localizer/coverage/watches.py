@@ -4,6 +4,7 @@ from itertools import compress
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
 from hopsight.base.records import Reason
 from hopsight.localizer.bounds.healthy import LossBounds, best_of
 from hopsight.localizer.evidence.evidence import Evidence
@@ -50,7 +51,9 @@ def choose_watches(
     # One that a loss or two would fail is listed again, to take what rate is spare, if marked probes are
     # clearing it.
     is_urgent = (
-        (best > near) & (odds[1] < clean[1] / WIDE_MARGIN + HEALTHY_ODDS / 2) & np.isin(reasons, CURABLE)[:, None, None]
+        (best > near)
+        & (odds[1] < clean[1] / WIDE_MARGIN + HEALTHY_ODDS / 2)
+        & are_among(reasons, CURABLE)[:, None, None]
     )
     return [
         *dict.fromkeys(watches),

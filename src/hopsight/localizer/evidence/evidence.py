@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
 from hopsight.base.jit import hot, inner, kernel
 from hopsight.cluster import messages
 from hopsight.cluster.messages import DELIVERED, LARGE, SILENT_HOST, SLOW_HOST, UNMARKED
@@ -261,7 +262,7 @@ class Evidence:
             return share * (share > SMALL_SHARE)
         nics = np.flatnonzero(graph.nic_port == port)
         lately = self.log.after(now - SILENT_S)["loss"]
-        is_slow = np.isin(lately["nic"][lately["flags"] & SLOW_HOST > 0], nics).any()
+        is_slow = are_among(lately["nic"][lately["flags"] & SLOW_HOST > 0], nics).any()
         return float(not (is_slow or self.baselines.is_unheard(nics).any()))
 
     def can_loop_at(self, fault: np.void) -> bool:
@@ -285,9 +286,9 @@ class Evidence:
                 below += graph.peer[ports_of(graph, node, LOWER)].tolist()
         last, turn = last_hops(rows), rows["loss"]["outward_hops"]
         left_by, is_routed = last["ports"][:, LEAVING], rows["loss"]["nic"] >= 0
-        is_unseen = (left_by == NONE) | (np.isin(graph.peer[left_by], dark) & is_routed)
-        is_going_up = np.isin(last["node"], below) & (last["way"] == UP)
-        is_to_dark = np.isin(hops_at(rows, turn)["node"], dark) & (rows["seen_at"] < turn) & is_routed
+        is_unseen = (left_by == NONE) | (are_among(graph.peer[left_by], dark) & is_routed)
+        is_going_up = are_among(last["node"], below) & (last["way"] == UP)
+        is_to_dark = are_among(hops_at(rows, turn)["node"], dark) & (rows["seen_at"] < turn) & is_routed
         return np.asarray(is_unseen & (is_going_up | is_to_dark))
 
     def only_looks_shut(self, fault: np.void) -> bool:
@@ -299,7 +300,7 @@ class Evidence:
             return False
         leaving = port if fault["slot"] & 1 == LEAVING else graph.far_port[port]
         down = port if side_of(graph, port) == LOWER else graph.far_port[port]
-        return bool(np.isin(self.links.table["state"][[leaving, down]], (State.blocked, State.shut)).any())
+        return bool(are_among(self.links.table["state"][[leaving, down]], (State.blocked, State.shut)).any())
 
     def _leads_nowhere(self, node: int, now: float) -> bool:
         """Whether all of a switch's links downwards are shut, so that only loopbacks that turn at it still come."""

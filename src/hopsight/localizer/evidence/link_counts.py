@@ -177,6 +177,15 @@ def is_swallowed(loss):
     return is_lone & (loss["nic"] >= 0) & (loss["last"] == 2 * loss["outward_hops"])
 
 
+@kernel
+def swallowing_tors(rows):
+    tors, filled = np.empty(len(rows), np.int64), 0
+    for row in rows:
+        if is_swallowed(row["loss"]):
+            tors[filled], filled = row["loss"]["path"][row["loss"]["outward_hops"]], filled + 1
+    return tors[:filled]
+
+
 @hot
 def note_racks(tallies, replied_at, reached_at, reached_since, routed_at, sent_at, gap_s):
     """Notes when each ToR was last probed, reached and answered. Up to `gap_s` may pass between two of its probes."""

@@ -11,6 +11,7 @@ import math
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
 from hopsight.cluster import messages
 from hopsight.cluster.messages import REPLIED, ROUTED
 from hopsight.localizer.evidence.crossed import CrossedUplinks
@@ -20,7 +21,6 @@ from hopsight.localizer.evidence.link_counts import (
     State,
     cannot_copy_large,
     find_cut_off,
-    is_swallowed,
     note_deaths,
     note_eaten,
     note_lost,
@@ -28,6 +28,7 @@ from hopsight.localizer.evidence.link_counts import (
     note_racks,
     note_routed,
     sum_up_beside,
+    swallowing_tors,
 )
 from hopsight.localizer.evidence.mirrors import ANY_COPY, LONE_COPY
 from hopsight.localizer.evidence.other_ways import dying_elsewhere
@@ -101,8 +102,7 @@ class Links:
     def note_racks(self, look: messages.Evidence, rows: np.ndarray, sent_at: float) -> None:
         """Notes when each rack was last probed, reached and heard from. A stray reply that its ToR swallows does not
         show that the rack's replies go on."""
-        losses = rows["loss"][is_swallowed.py_func(rows["loss"])] if len(self.troubled) and len(rows) else ()
-        tors = [loss["path"][loss["outward_hops"]] for loss in losses]
+        tors = swallowing_tors(rows).tolist() if len(self.troubled) else []
         tors += self.steady.keep_lone_replies(look, self.table, sent_at) if len(self.troubled) else []
         before, tallies = {tor: self._replied_at[tor] for tor in tors}, look.tallies
         gap_s = self._gap_s + RECENT_S  # a follow-up may be told of before the census's round that it was sent in
@@ -218,7 +218,7 @@ class Links:
         """Takes back a link's death that rests on missing copies. Dark mirrors are known only a few reviews later."""
         is_dead = links["state"] == State.dead
         self._dead_since = {port: self._dead_since.get(port, now) for port in ports[is_dead].tolist()}
-        is_new = np.isin(ports, [port for port, since in self._dead_since.items() if now - since < 2 * RECENT_S])
+        is_new = are_among(ports, [port for port, since in self._dead_since.items() if now - since < 2 * RECENT_S])
         is_void = is_new & (links["unseen"] > links["dying"] / 2)
         links["odds"][is_void] = links["dead_at"][is_void] = 0
 
@@ -332,7 +332,7 @@ class Links:
         for tor in {*tors[is_so].tolist()}:
             is_so[tors == tor] &= not has_late_replies[tor - self._site.fabric.first_tor]
             is_so[tors == tor] &= not self._do_its_leaves_stop_all(tor)
-            is_so[tors == tor] &= np.isin(ports_of(graph, tor, UPPER), upward[is_blocked]).all()
+            is_so[tors == tor] &= are_among(ports_of(graph, tor, UPPER), upward[is_blocked]).all()
             # A death is dated by its round's end and a reply by its round's start, so this order is certain.
             is_so[tors == tor] &= self._replied_at[tor] <= died_at[is_blocked & (tors == tor)].max()
         self.stopped_tors = tors[is_so]
@@ -407,7 +407,7 @@ class Links:
         share = np.where(share < 1, 1 - (1 - DEAD_SHARE) * (1 - if_shut / if_dead), 1)
         beside_loud = -beside["dying"] * np.log(share) - (1 - share) * if_dead * expected * beside["links"]
         # One that is shut is not likely to have come back dead just now, unless it went unwatched until lately.
-        beside_loud[(links["state"] == State.shut) & ~np.isin(ports, [*self._retried_until])] = 0
+        beside_loud[(links["state"] == State.shut) & ~are_among(ports, [*self._retried_until])] = 0
         is_beside_loud = (lossy > 0) & (lossy < working)
         # A fault that goes with size reads as mild whenever its probes are small, and still takes the routed ones.
         for at in np.flatnonzero((links["state"] == State.shut) & (lossy == 0) & self._was_loud.any()):

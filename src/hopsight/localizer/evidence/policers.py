@@ -91,8 +91,13 @@ class Policers:
     @property
     def copy_limits(self) -> np.ndarray:
         """For each node, the copies a second to keep under. Unlike `limits`, these explain no missing copy."""
-        is_alike = np.isfinite(self._expected) & np.isinf(self._stated)
-        return np.where(is_alike, self._expected, np.minimum(self.limits[COPIES], self._stated))
+        return self.copy_limits_of(slice(None))
+
+    def copy_limits_of(self, nodes: int | slice | np.ndarray) -> np.ndarray:
+        expected, stated = self._expected[nodes], self._stated[nodes]
+        return np.where(
+            (expected < np.inf) & (stated == np.inf), expected, np.minimum(self.limits[COPIES, nodes], stated)
+        )
 
     def take_over(self, old: "Policers", nodes: np.ndarray) -> None:
         """Probes that keep under a limit do not show it. `nodes` has the number here of each of that one's, if any."""

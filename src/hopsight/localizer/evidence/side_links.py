@@ -44,8 +44,11 @@ class SideLinks:
 
     def have_faults(self, known: Known) -> np.ndarray:
         """For each link: whether a fault is known at one of its own two ports."""
-        faults = np.concatenate([known.faults[self.ends][..., None], known.others[self.ends]], axis=-1)
-        return np.asarray(((faults["port"] == self._both_ports[..., None]) & (faults["rate"] > 0)).any(axis=(0, 2)))
+        ports, rates = (
+            np.concatenate([known.faults[name][self.ends][..., None], known.others[name][self.ends]], axis=-1)
+            for name in ("port", "rate")
+        )
+        return np.asarray(((ports == self._both_ports[..., None]) & (rates > 0)).any(axis=(0, 2)))
 
     def lately(self, now: float) -> np.ndarray:
         """The loopbacks that returned, and those that were lost; each by link and class."""

@@ -6,7 +6,7 @@ leaves the same losses, but routed probes go on crossing the link in every round
 
 import numpy as np
 
-from hopsight.base.jit import hot, signed
+from hopsight.base.jit import hot, kernel, signed
 from hopsight.cluster import messages
 from hopsight.cluster.messages import PINNED, REPLIED, TALLIES, crossing_key
 from hopsight.localizer.tuning import BLOCKING_DEATHS, RECENT_S
@@ -32,10 +32,7 @@ class SteadyLinks:
     def keep_lone_replies(self, look: messages.Evidence, links: np.ndarray, sent_at: float) -> list[int]:
         """The ToRs that no loopback leaves, and that copied one reply of this round of follow-up, which was not seen to
         leave either. Its loss is told of only later. `links` are the LINK of each port."""
-        nodes, what = np.divmod(look.tallies["key"], TALLIES)
-        tors = nodes[(what == REPLIED) & (look.tallies["probes"] == 1) & _is_follow_up(look)]
-        tors = tors[(tors >= 0) & (tors < len(self._graph.level))]
-        stopped = tors[links["deaths"][self._graph.sides[2 * tors + UPPER]] >= BLOCKING_DEATHS].tolist()
+        stopped = _replied_once(look.tallies, self._graph.sides, links).tolist() if _is_follow_up(look) else []
         return [tor for tor in stopped if self._spells[ports_of(self._graph, tor, UPPER), 1].max() <= sent_at]
 
     def are_steady(self, ports: np.ndarray) -> np.ndarray:
@@ -66,3 +63,14 @@ def _extend(spells, crossings, keys_per_slot, sent_at, sent_by):
         if is_leaving and 0 <= port < len(spells) and not crossing["key"] & PINNED:
             spells[port, 0] = sent_at if sent_at > spells[port, 1] + BREAK_S else spells[port, 0]
             spells[port, 1] = max(spells[port, 1], sent_by)
+
+
+@kernel
+def _replied_once(tallies, sides, links):
+    """The ToRs with one answered run, of those whose first uplink stops loopbacks."""
+    is_so = np.zeros(len(tallies), np.bool_)
+    for number, tally in enumerate(tallies):
+        tor, what = divmod(signed(tally["key"]), TALLIES)
+        if what == REPLIED and tally["probes"] == 1 and 0 <= tor < len(sides) // 2:
+            is_so[number] = links[sides[2 * tor + UPPER]]["deaths"] >= BLOCKING_DEATHS
+    return tallies["key"][is_so] // TALLIES

@@ -7,8 +7,9 @@ while they go on, an open alert on their way cannot be said to be over.
 
 import numpy as np
 
+from hopsight.base.jit import kernel
 from hopsight.cluster.messages import SILENT_HOST, UNMARKED
-from hopsight.localizer.evidence.losses import EATEN, LossLog, take
+from hopsight.localizer.evidence.losses import EATEN, LossLog, hops_at, take
 from hopsight.localizer.evidence.places import PROBES, WAY, Places
 from hopsight.localizer.tuning import KNOWN_MARGIN, RECENT_S, SMALL_SHARE, SURE
 from hopsight.topology.graph import DOWN
@@ -26,11 +27,10 @@ class Unplaced:
 
     def allow_for(self, rows: np.ndarray, now: float) -> None:
         """Raises the `beyond` of such rows to the rate at which their rack's losses leave those copies."""
-        losses, at_tor = rows["loss"], rows["loss"]["outward_hops"]
-        is_short = (losses["nic"] >= 0) & (losses["flags"] & (UNMARKED | SILENT_HOST) == 0) & (rows["seen_at"] < at_tor)
-        if not len(short := np.flatnonzero(is_short)):
+        if not len(short := _short_of_their_tors(rows)):
             return
-        hops, is_unplaced = rows["path"][short, at_tor[short]], rows["beyond"][short] >= 1
+        losses, at_tor = rows["loss"], rows["loss"]["outward_hops"]
+        hops, is_unplaced = hops_at(rows, at_tor).take(short), rows["beyond"][short] >= 1
         self._log.add(take(rows, short[is_unplaced]))
         tors, places = hops["node"], self._places
         self._lost[tors] *= np.exp((self._lost_at[tors] - now) / RECENT_S)
@@ -41,3 +41,13 @@ class Unplaced:
         # Where the leaf's mirror misses many copies, a loss without one already counts for the hops beyond it too.
         is_echo = (rows["seen_at"][short] + 1 < at_tor[short]) & (hops["weights"][:, EATEN] < SMALL_SHARE)
         rows["beyond"][short] = np.maximum(rows["beyond"][short], shares * hops["weights"][:, EATEN] * is_echo)
+
+
+@kernel
+def _short_of_their_tors(rows):
+    """The marked probes for hosts that answer, whose last copy is from above their ToR."""
+    is_so = np.zeros(len(rows), np.bool_)
+    for number, row in enumerate(rows):
+        is_routed = row["loss"]["nic"] >= 0 and not row["loss"]["flags"] & (UNMARKED | SILENT_HOST)
+        is_so[number] = is_routed and row["seen_at"] < row["loss"]["outward_hops"]
+    return np.flatnonzero(is_so)

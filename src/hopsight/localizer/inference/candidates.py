@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
 from hopsight.cluster.messages import CORRUPTED, PINNED
 from hopsight.localizer.evidence.known import Known, changed, on_port, on_way
 from hopsight.localizer.evidence.link_counts import State
@@ -180,7 +181,7 @@ def _dead_way_in(known: Known, weighing: Weighing) -> Weighing | None:
     side = ports_of(graph, int(fault["node"]), side_of(graph, port))
     own, unit = max(_routed_into(places, fault, port, probed_by), 1), "probes" if fault["pattern"] == RANDOM else "runs"
     others = sum(_routed_into(places, fault, each, probed_at_port) for each in side if each != port)
-    rate = (losses[unit] * weighing.shares) @ (is_routed & np.isin(ports, (port, NONE))) / own
+    rate = (losses[unit] * weighing.shares) @ (is_routed & are_among(ports, (port, NONE))) / own
     odds = min(events @ (is_routed & (ports == port)) - unknown, ENOUGH) * math.log1p(others / own)
     link = on_port(places, fault, port, ENTERING, rate=min(rate, 1), probed=own, precise=odds)
     return weighing._replace(fault=link) if rate > 1 / 2 and odds > RIVAL_ODDS else None
@@ -204,7 +205,7 @@ def _dead_way_out(known: Known, weighing: Weighing) -> Weighing | None:
     if np.count_nonzero(is_stopped) != 1 or len(side) < 2 or links["state"][is_stopped][0] == State.shut:
         return None
     hops, port, events = weighing.own_hops, int(side[is_stopped][0]), weighing.own_events
-    is_there = (hops["way"] & 1 == UPPER) & np.isin(hops["ports"][:, LEAVING], (port, NONE))
+    is_there = (hops["way"] & 1 == UPPER) & are_among(hops["ports"][:, LEAVING], (port, NONE))
     has_passed = links["passed_at"] > links["died_at"][is_stopped][0]
     if events @ ~is_there > events.sum() / ENOUGH or not has_passed[~is_stopped].all() or is_to_prober(graph, port):
         return None

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
 from hopsight.localizer.evidence.known import Known
 from hopsight.localizer.evidence.losses import HOST, take
 from hopsight.localizer.evidence.places import BY_CHIP, ENTERING, LEAVING, Places
@@ -17,7 +18,7 @@ from hopsight.topology.side_links import all_ports_of
 def ports_of_part(places: Places, fault: np.void) -> np.ndarray:
     graph, own = places.graph, all_ports_of(places.graph, int(fault["node"]))
     ports = own[(places.of_port[own] == fault["place"] - (fault["slot"] & 1)).any(axis=1)]
-    return ports if fault["port"] != NONE else own[np.isin(graph.chip[own], graph.chip[ports])]
+    return ports if fault["port"] != NONE else own[are_among(graph.chip[own], graph.chip[ports])]
 
 
 def rows_elsewhere(places: Places, fault: np.void, rows: np.ndarray) -> np.ndarray:
@@ -31,7 +32,7 @@ def may_be_there(places: Places, fault: np.void, rows: np.ndarray) -> np.ndarray
     sides, is_there = [*{side_of(places.graph, port) for port in ports.tolist()}], np.zeros(path.shape, bool)
     for stage in (ENTERING, LEAVING) if fault["port"] != NONE else (int(fault["slot"]) & 1,):
         port, side = path["ports"][..., stage], path["way"] >> 1 - stage & 1
-        is_there |= np.isin(port, ports) | ((port == NONE) & np.isin(side, sides))
+        is_there |= are_among(port, ports) | ((port == NONE) & are_among(side, sides))
     is_there &= (path["node"] == fault["node"]) & (path["weights"] > 0).any(axis=-1)
     return np.asarray(is_there.any(axis=1))
 
@@ -64,5 +65,5 @@ def weigh_elsewhere(known: Known, first: np.void, rows: np.ndarray, work: np.nda
         return None
     if is_narrow(found.fault):
         ports, first_ports = (ports_of_part(known.places, fault) for fault in (found.fault, first))
-        return None if np.isin(ports, first_ports).any() else found
+        return None if are_among(ports, first_ports).any() else found
     return found if WIDE_MARGIN * found.fault["rate"] < first["rate"] else None  # or they are one wide fault

@@ -6,6 +6,7 @@ control: a link takes all probes alike, so if it spares those that go another wa
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
 from hopsight.cluster.messages import PINNED
 from hopsight.localizer.evidence.known import Known, changed, link_stage, on_port, on_way
 from hopsight.localizer.evidence.link_counts import State
@@ -57,7 +58,7 @@ def weigh_as_link(known: Known, wide: Weighing, rows: np.ndarray, work: np.ndarr
         and side_of(graph, port) == UPPER
         and known.can_loop[[fault["node"], graph.peer[port]]].all()
     ):
-        rows = take(rows, ~np.isin(np.arange(len(rows)), wide.numbers[ports == NONE]))
+        rows = take(rows, ~are_among(np.arange(len(rows)), wide.numbers[ports == NONE]))
     if not (found := weigh(known, link, rows, work)):
         return None
     # It is the better lead even before it is proved, or the trial would end without the probes that could prove it.
@@ -124,7 +125,7 @@ def spares_other_ways(known: Known, fault: np.void, port: int, way: int, logged:
     # A black hole has one chance at each routed run, but at each loopback.
     link = on_port(places, fault, port, link_stage(fault), sort=fault["sort"] & ~PINNED, pattern=FLOWS)
     (routed, looped), last, losses = routed_and_looped(places, link), last_hops(logged), logged["loss"]
-    is_there = np.isin(last["ports"][:, LEAVING], ends)
+    is_there = are_among(last["ports"][:, LEAVING], ends)
     if way == BOUNCE:
         lost = losses["runs"] @ (is_there & (losses["nic"] >= 0))
         return bool(fault["mode"] == EATEN and routed * fault["rate"] > RIVAL_ODDS + WIDE_MARGIN * lost)

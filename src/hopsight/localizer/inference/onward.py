@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.known import cells_hit
 from hopsight.localizer.evidence.places import LEAVING, PROBES
@@ -24,6 +25,6 @@ def loss_in_view(evidence: Evidence, weighing: Weighing) -> tuple[float, float]:
     if len(sound) in (0, len(ports)):
         return 0.0, 0.0
     probed = places.total[places.of_port[sound, 0] + LEAVING][:, cells_hit(places, fault, pinned=False), PROBES].sum()
-    shares = weighing.shares * (is_reply & np.isin(own["ports"][:, LEAVING], sound))
+    shares = weighing.shares * (is_reply & are_among(own["ports"][:, LEAVING], sound))
     rate = min(rows["loss"]["probes"] @ shares / max(probed, ENOUGH), fault["rate"] * len(ports) / len(sound))
     return float(rate), float(rows["loss"]["events"] @ shares)

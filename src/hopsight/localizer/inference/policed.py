@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
 from hopsight.base.jit import inner, kernel
 from hopsight.cluster.messages import CORRUPTED, PINNED, SCATTERED, TAIL
 from hopsight.localizer.evidence.evidence import Evidence
@@ -73,7 +74,7 @@ def takes_only_some_flows(evidence: Evidence, weighing: Weighing) -> bool:
     logged = evidence.log.since(0)
     logged = logged[np.searchsorted(logged["at"], rows["at"][0]) :]
     own, last = (each["path"]["node"][np.arange(len(each)), each["seen_at"]] for each in (rows, logged))
-    losses = logged["loss"][np.isin(last, own) & fits_a_policer(logged["loss"])]
+    losses = logged["loss"][are_among(last, own) & fits_a_policer(logged["loss"])]
     is_policers = (losses["nic"] == NONE) | (losses["flags"] & TAIL > 0)
     return bool(losses["runs"] @ ~is_policers > ENOUGH * (1 + losses["runs"] @ is_policers))
 
@@ -102,12 +103,12 @@ def _may_be_policed_at(evidence: Evidence, weighing: Weighing, rows: np.ndarray,
     peers = graph.peer[ports_of(graph, int(weighing.fault["node"]))]
     if weighing.fault["sort"] & PINNED and is_limited[peers[peers < len(is_limited)]].sum() > 1:
         return True  # its other neighbours are likely to police too, and short runs teach no limit
-    is_beside = np.isin(np.arange(len(is_limited)), nodes)
+    is_beside = are_among(np.arange(len(is_limited)), nodes)
     apart = policed_apart(evidence.known, weighing.fault["node"], is_beside, evidence.log.since(0), rows["at"][0])
     if apart > max(LEAST_EVENTS, events.sum() / WIDE_MARGIN):
         return True  # though no limit may be known yet
     policed = [node for node in {*nodes.tolist()} if is_limited[node] or evidence.links.has_newly_blocked(node, now)]
-    is_most = 2 * len(policed) > is_beside.sum() or 2 * events[np.isin(nodes, policed)].sum() > events.sum()
+    is_most = 2 * len(policed) > is_beside.sum() or 2 * events[are_among(nodes, policed)].sum() > events.sum()
     return is_most or (weighing.fault["mode"] == SHOWN and not weighing.spares_loopbacks)
 
 

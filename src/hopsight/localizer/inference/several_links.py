@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
 from hopsight.base.jit import inner, kernel, signed
 from hopsight.cluster.messages import CORRUPTED
 from hopsight.localizer.evidence.known import Known, changed, new_fault, on_port
@@ -83,7 +84,7 @@ def loses_beside(known: Known, rows: np.ndarray, fault: np.void) -> bool:
     """Whether several of those losses would be a port's fault's own, were that fault on all of its side."""
     graph, port, stage = known.places.graph, int(fault["port"]), int(fault["slot"]) & 1
     hops = rows["path"][np.arange(len(rows)), rows["seen_at"] + (fault["mode"] == EATEN)]
-    is_beside = np.isin(hops["ports"][:, stage], ports_of(graph, int(fault["node"]), side_of(graph, port)))
+    is_beside = are_among(hops["ports"][:, stage], ports_of(graph, int(fault["node"]), side_of(graph, port)))
     is_beside &= (hops["ports"] != port).all(axis=1) & (rows["explained"] == 0) & (rows["is_deniable"] == 0)
     is_beside &= (hops["weights"][:, fault["mode"]] > 0.5) & (hops["weights"][:, HOST] < TINY_SHARE)
     return bool(rows["loss"]["events"] @ is_beside > LEAST_EVENTS)
@@ -149,7 +150,7 @@ def _pair_of(known: Known, wide: Weighing, hops: np.ndarray, port: int) -> Split
     still be true that both links lose."""
     graph, fault, stage = known.places.graph, wide.fault, int(known.faults[wide.fault["node"]]["slot"]) & 1
     ports = ports_beside(graph, port)
-    is_there = np.isin(hops["ports"][:, stage], ports)
+    is_there = are_among(hops["ports"][:, stage], ports)
     if len(ports) != 2 or fault["slot"] - stage not in (BY_SIDE, BY_CHIP):
         return None
     if not all(_shows_loss.py_func(known, each) for each in ports):

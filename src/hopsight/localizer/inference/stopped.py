@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
 from hopsight.cluster.messages import SLOW_HOST, TAIL, WHOLE_RUN
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
@@ -38,15 +39,15 @@ def may_be_flapping(evidence: Evidence, weighing: Weighing) -> bool:
     losses, last = logged["loss"], last_hops(logged)
     is_whole, left_by = losses["together"] == losses["arrived"], last["ports"][:, LEAVING]
     at_tor = is_whole & (losses["nic"] >= 0) & (last["node"] >= evidence.site.fabric.first_tor)
-    at_tor &= np.isin(last["node"], graph.peer[ports])
+    at_tor &= are_among(last["node"], graph.peer[ports])
     is_across = weighing.own_hops["way"] == ACROSS
     if is_on_one and fault["events"] > ENOUGH and is_across[weighing.shares > SURE].all():
         # No routed probe turns there. But a link that flaps would also take the loopbacks that come down to it.
-        is_down = is_whole & (losses["nic"] < 0) & (last["way"] == DOWN) & np.isin(left_by, ports)
+        is_down = is_whole & (losses["nic"] < 0) & (last["way"] == DOWN) & are_among(left_by, ports)
         if fault["mode"] == SHOWN and np.count_nonzero(is_down) < LEAST_EVENTS:
             return False
         # And it would take them before they came back up it.
-        is_down = is_whole & (losses["nic"] < 0) & np.isin(left_by, graph.far_port[ports])
+        is_down = is_whole & (losses["nic"] < 0) & are_among(left_by, graph.far_port[ports])
         if fault["mode"] == EATEN and 2 * WIDE_MARGIN * (losses["runs"] @ is_down) < rows["loss"]["runs"].sum():
             return False
     if not is_on_one:
@@ -86,9 +87,9 @@ def is_an_outage(evidence: Evidence, weighing: Weighing) -> bool:
     if fault["pattern"] != OUTAGE or fault["rate"] > LARGE_SHARE:
         return False
     logged = evidence.log.after(rows["at"][0])
-    losses, is_there = logged["loss"], np.isin(last_hops(logged)["node"], last_hops(rows)["node"])
+    losses, is_there = logged["loss"], are_among(last_hops(logged)["node"], last_hops(rows)["node"])
     if fault["mode"] == EATEN:
-        is_there &= (losses["nic"] < 0) | np.isin(next_hops(logged)["node"], (NONE, fault["node"]))
+        is_there &= (losses["nic"] < 0) | are_among(next_hops(logged)["node"], (NONE, fault["node"]))
     whole, tails, routed = (
         np.count_nonzero(is_there & ((losses["nic"] < 0) == is_looped) & (losses["flags"] & shape > 0))
         for is_looped, shape in ((True, WHOLE_RUN), (True, TAIL), (False, WHOLE_RUN))
@@ -104,7 +105,7 @@ def is_switched_off(evidence: Evidence, fault: np.void) -> bool:
     ends, links = _ends_of(evidence, fault), evidence.links
     # Below switches that end no IP-in-IP every link looks shut.
     avoided = [end for end in np.intersect1d(ends, links.avoided()).tolist() if not links.steady.lead_down_to(end)]
-    is_avoided = np.isin(ends, [*avoided, *evidence.twins.nodes()]).any()
+    is_avoided = are_among(ends, [*avoided, *evidence.twins.nodes()]).any()
     return bool(is_avoided) or any(links.do_replies_go_round(end) for end in ends if end in evidence.lifeless)
 
 
@@ -140,7 +141,7 @@ def were_bound_for_the_dead(evidence: Evidence, weighing: Weighing) -> np.ndarra
     sent_by, ahead = rows["sent_by"], hops_at(rows, weighing.hops + 1)
     peers, into = ahead["node"], graph.peer[evidence.links.having(State.dead)]
     was_dead = sent_by < evidence.lifeless_at[peers] + RECENT_S
-    was_dead |= np.isin(peers, into) & (evidence.mirrors.passed_at[peers] < sent_by)  # its other links may be untried
+    was_dead |= are_among(peers, into) & (evidence.mirrors.passed_at[peers] < sent_by)  # its other links may be untried
     if fault["port"] != NONE:
         # An alert for a link names its far end. But a ToR that has stopped gets its own, as does a switch whose
         # other links are dead too.

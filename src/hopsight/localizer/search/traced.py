@@ -7,6 +7,7 @@ still counted where its own copies show it.
 
 import numpy as np
 
+from hopsight.base.jit import hot, signed
 from hopsight.cluster.messages import SORTS, UNMARKED
 from hopsight.localizer.search.aim import Aim
 from hopsight.localizer.tuning import LEAST_EVENTS, RECENT_S, SILENT_S
@@ -35,14 +36,8 @@ class TracedFlows:
         """Learns paths from losses whose repeats got through. `in_fleet` are the same by the fleet's numbers."""
         if now > self._chosen_at + RECENT_S:
             self._chosen, self._chosen_at = {}, now
-        which = np.flatnonzero((losses["flags"] == UNMARKED) & ((nics := in_fleet["nic"]) >= 0))
-        slots, self._count = (self._count + np.arange(len(which))) % FLOWS_KEPT, self._count + len(which)
-        levels, hops = np.arange(len(self._legs) - 2)[:, None], losses["hops"][which].astype(int)
-        for leg, hop in enumerate((levels, hops - 1 - levels)):
-            self._legs[1:-1, leg, slots] = np.where(2 * levels < hops, losses["path"][which, hop], NONE)
-        self._flows[slots, 0], self._flows[slots, 1] = nics[which], losses["key"][which]
-        self._tor[slots], self._traced_at[slots] = in_fleet["path"][which, losses["outward_hops"][which] - 1] + 1, now
-        self._family[slots] = self._families[losses["traffic"][which]]
+        tables = self._legs, self._flows, self._tor, self._traced_at, self._family
+        self._count = _learn(losses, in_fleet, self._families, float(now), self._count, *tables)
 
     def through(self, node: int, aim: Aim, but: int = NONE) -> Flows:
         """Some flows that cross that switch as the aim says, and not `but`; none if too few are known. The same are
@@ -89,3 +84,19 @@ def _repeats_before(values: np.ndarray) -> np.ndarray:
     order, counts = np.argsort(values, kind="stable"), np.zeros(len(values), np.int64)
     counts[order] = np.arange(len(values)) - np.searchsorted(values[order], values[order])
     return counts
+
+
+@hot
+def _learn(losses, in_fleet, families, now, count, legs, flows, tors, traced_at, family):
+    """Fills the next slots of the tables, which have had `count` flows so far. Returns the new count."""
+    for number, loss in enumerate(losses):
+        if loss["flags"] != UNMARKED or in_fleet[number]["nic"] < 0:
+            continue
+        slot, hops, count = count % FLOWS_KEPT, signed(loss["hops"]), count + 1
+        for level in range(len(legs) - 2):
+            for leg, hop in enumerate((level, hops - 1 - level)):
+                legs[level + 1, leg, slot] = loss["path"][hop] if 2 * level < hops else NONE
+        flows[slot, 0], flows[slot, 1] = in_fleet[number]["nic"], loss["key"]
+        tors[slot] = in_fleet[number]["path"][signed(loss["outward_hops"]) - 1] + 1
+        traced_at[slot], family[slot] = now, families[loss["traffic"]]
+    return count
