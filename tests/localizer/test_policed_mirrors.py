@@ -170,7 +170,7 @@ def test_a_route_gets_its_marked_boost_where_mirrors_can_copy_it(bench, limit):
         police(bench, switch, its_limit)
     bench.lose_unmarked(bench.loopbacks(LEAF), 1)
     bench.watch.screen.leads[:] = [(loss, True) for loss, _ in bench.watch.screen.leads]
-    assert bench.watch.dispatcher.boosts()["marked"].tolist() == [1]
+    assert bench.watch.dispatcher.boosts(bench.now)["marked"].tolist() == [1]
 
 
 def test_a_count_of_outages_goes_on_until_they_can_be_told_from_sound_gear(bench):

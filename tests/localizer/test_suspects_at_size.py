@@ -176,7 +176,7 @@ def test_suspects_whose_losses_the_screen_has_forgotten_give_up_their_places(new
     for _ in with_baseline(bench, 0.5):
         bench.lose_unmarked(bench.to_hosts("tor-0-*"), 200)
     before = len(bench.watch.trials)
-    bench.watch.screen.forget_loud(NONE)
+    bench.watch.trials.drop_bystanders(NONE)
     list(with_baseline(bench, 0.25))
     assert sum(trial.stage is Stage.suspect for trial in bench.watch.trials.values()) < before / 3
 

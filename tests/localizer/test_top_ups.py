@@ -102,7 +102,7 @@ def test_a_routes_boost_makes_up_for_its_lost_loopback_unless_it_loses_more(new_
     list(at_lean_pace(bench, 10))
     for _ in range(1 + lost_of_boost):
         bench.lose_unmarked(bench.loopbacks(TOR)[:1], 1, large=True, key=77)
-    (boosts := Boosts(bench.site, Counter())).add_routes(bench.watch.dispatcher.boosts())
+    (boosts := Boosts(bench.site, Counter())).add_routes(bench.watch.dispatcher.boosts(bench.now))
     bench.watch.read("prober-0", messages.Boosted(crossings_of(bench.site, boosts.flows)), bench.now)
     list(at_lean_pace(bench, 2))
     assert passes(bench) == is_made_up_for

@@ -196,7 +196,7 @@ def warm_up_localizer() -> None:
         width(watch.evidence.site.graph, TOR, side_of(watch.evidence.site.graph, port))
     port_towards(watch.evidence.site.graph, 0, LOWER, TOR)
     watch.screen.likeliest(TOR)
-    watch.screen.forget_loud(TOR)
+    watch.trials.drop_bystanders(TOR)
     watch.advance(1.0)
     probed_by(watch.evidence.places, fault := np.zeros(1, FAULT)[0])
     size_of.py_func(losses[0], fault["pattern"])

@@ -15,6 +15,7 @@ ROOMY = 250  # derived: switches; the least allowance can try each of so many on
 CROWDED = 1000  # measured: switches; with more, background keeps every trial that is in no hurry open
 SWITCHES_PER_WEAK = 300  # chosen: in a crowded fleet, for each trial at a time of a weak suspect
 SHADOWS_RATE = 120_000  # chosen: for each cell of a crowded fleet; 3% of what its baseline sends
+MANY_FAULTS = 48  # measured: a decider has the time to look closely at so many; twice a busy day's in one cell
 EVERYDAY_PROBES = 20_000  # derived: the promised loss takes 20 of them
 
 
@@ -31,6 +32,8 @@ class Budget(NamedTuple):
     everyday_rate: float  # for a switch that is taken for congested
     everyday_probes: float  # and in all. After so many, a fault beside its full queue would have shown
     bystander_loss: float  # the most that the screen puts on a switch above the racks that is merely suspected
+    boost_rate: float  # for the marked boosts of routes
+    many_faults: float  # with more that are open or about to page, each gets only what it needs
 
     @classmethod
     def of(cls, site: Site) -> "Budget":
@@ -48,6 +51,8 @@ class Budget(NamedTuple):
             everyday_rate=slack * FULL_RATE / SEARCH_STEP,
             everyday_probes=slack * EVERYDAY_PROBES,
             bystander_loss=slack * sought_under(site.promise.loss)[0] / WIDE_MARGIN,
+            boost_rate=slack * site.rates.marked / 2,
+            many_faults=slack * MANY_FAULTS,
         )
 
 

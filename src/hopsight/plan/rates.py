@@ -17,6 +17,7 @@ CENSUS_SLACK = 1.01  # measured: for the slices that a busy prober skips
 FOLLOW_UP_S = 2.0  # chosen: set aside for getting from a first missing reply to a durable alert
 FOLLOW_UP_SUCCESS = 0.95  # chosen: the share of a fault's missing replies that lead there
 MARKED_PER_SWITCH, LEAST_MARKED = 32, 250_000  # measured: the fleet's follow-up, a second (journal/suspects-at-size.md)
+STORM_MARKED = 8  # measured: times that for each switch, while very many fail (journal/a-thousand-faults.md)
 EGRESS_COST = 1.5  # measured: times the copies, with egress ones. Without, as many more probes cost no more to read
 FOLLOW_UP_SHARE = 0.2  # chosen: of a cap, what the baseline leaves free
 BUSY_BOOST_SHARE = 0.28  # measured: of a busy baseline; the boosts and top-ups that background loss takes, and a fifth
@@ -63,6 +64,7 @@ class Rates:
     short_zigzags: list[float]  # large, for each level; they make up for the others, which shrink on their way
     follow_up: float  # the fleet's allowance for boosts, repeats and the localizer's orders
     marked: float  # how much of that the localizer may order
+    most_marked: float  # and how much, if first pages and open alerts need it
     census_run: int
     is_busy: bool  # each prober has so much to send that it saves on system calls
     routed_home: float  # large loopbacks of that kind, from each switch that has a bundle for an uplink, or is bare
@@ -175,7 +177,8 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric, domain: Domai
     promised = classes * (needed * racks + large_zigzags.sum() + small_zigzags.sum() + short_zigzags.sum())
     promised += classes * large * all_home
     faster = classes * ((probing.headroom - 1) * needed * racks + (most_zigzags - small_zigzags).sum())
-    marked = max(LEAST_MARKED, MARKED_PER_SWITCH * switches * (1 if fabric.egress.any() else EGRESS_COST))
+    for_size = MARKED_PER_SWITCH * switches * (1 if fabric.egress.any() else EGRESS_COST)
+    marked = max(LEAST_MARKED, for_size)
 
     # A budget holds in every second, so it also needs room for what follow-up has saved.
     is_budgeted, steady = cap < probing.max_rate * probers, steady_share(probing)
@@ -201,6 +204,7 @@ def plan_rates(promise: Promise, probing: Probing, fabric: Fabric, domain: Domai
         short_zigzags=(share * short_zigzags).tolist(),
         follow_up=follow_up,
         marked=min(marked, 0.6 * steady * follow_up),
+        most_marked=min(max(marked, STORM_MARKED * for_size), 0.6 * steady * follow_up),
         census_run=CENSUS_RUNS[bool(steady * follow_up < LEAST_FOLLOW_UP)],
         is_busy=bool(is_busy),
         routed_home=share * large * each_home,

@@ -8,7 +8,9 @@ class Allowance:
         self.level, self._at = 0.0, now
 
     def refill(self, now: float) -> None:
-        self.level, self._at = min(self.capacity, self.level + self.per_second * (now - self._at)), now
+        if now > self._at:  # the rate may be infinite
+            self.level = min(self.capacity, self.level + self.per_second * (now - self._at))
+        self._at = now
 
     def resize(self, per_second: float) -> None:
         """Changes the rate. The bucket stays as full, or as overdrawn, as it was."""

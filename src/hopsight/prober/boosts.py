@@ -7,13 +7,15 @@ import numpy as np
 from hopsight.base.jit import kernel, signed
 from hopsight.cluster.messages import COUNT, SORTS, cell_of
 from hopsight.cluster.translation import segments_in
-from hopsight.plan.rounds import BOOST, EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, aim, join, pick
+from hopsight.plan.rounds import BOOST, EVERY_MS, NICS, RACKS, RUN, SEGMENT, SWITCHES, Avoided, aim, join, pick
 from hopsight.plan.site import Site
+from hopsight.prober.head_starts import HeadStarts
 from hopsight.prober.tuning import (
     BOOST_DROPS,
     BUSY_BOOST,
     BUSY_SAVED_BOOSTS,
     CHAIN_S,
+    ENOUGH_LOSSES,
     FIRST_BUSY_BOOST,
     LATELY_S,
     NIC_BOOST,
@@ -44,11 +46,13 @@ class Boosts:
         self._size = BOOST_DROPS / site.promise.loss
         self._owed_until, self._is_tried = np.zeros(racks), np.zeros(racks, bool)
         self._lost_at, self._lately = np.full(racks, -np.inf), np.zeros(racks)  # its last loss, and its losses by then
+        self._head_starts = HeadStarts(site)
         self.flows = np.zeros(0, SEGMENT)  # their `runs` are those still to be sent; the marked ones come first
 
     def take_over(self, old: "Boosts", change: Renumbering) -> None:
         carry(change.racks, old._owed_until, self._owed_until)
         carry(change.racks, old._lost_at, self._lost_at)
+        self._head_starts.take_over(old._head_starts, change)
         self.flows = flows_in(change, old.flows)
 
     def give_way(self, ordered: np.ndarray) -> None:
@@ -60,12 +64,13 @@ class Boosts:
             flows["stride"] = 0
             self._add([flows])
 
-    def add_racks(self, lost: np.ndarray, now: float) -> None:
+    def add_racks(self, lost: np.ndarray, now: float, may_mark: bool = True) -> None:
         """Boosts the racks of lost probes to NICs. Over time a rack's boosts add up to no more than the promise's own
         rate.
 
         Most losses are background, and whole boosts for those would be a fifth of all probes. So a busy prober makes a
-        rack's first boost smaller, and only another loss soon after earns a whole one.
+        rack's first boost smaller, and only another loss soon after earns a whole one. If it `may_mark`, a rack
+        that goes on losing gets a head start.
         """
         rates, racks = self._site.rates, self._site.rack_of[lost["first"]]
         is_first, each_s = now - self._lost_at[racks] > CHAIN_S, self._size / rates.needed
@@ -74,7 +79,9 @@ class Boosts:
         saved = np.where(is_first, *(BUSY_SAVED_BOOSTS if rates.is_busy else [SAVED_BOOSTS] * 2))
         if self._site.batching == 1:  # only a large fleet cannot afford a whole boost for a loss a second later
             is_first &= self._owed_until[racks] < now
-        chosen = _take_credit(racks, self._is_tried, self._owed_until, now, each_s, saved)
+        has_enough = self._is_tried | ((self._lately > ENOUGH_LOSSES) & (self._site.batching > 1))
+        has_enough |= self._head_starts.are_under_way(now)
+        chosen = _take_credit(racks, has_enough, self._owed_until, now, each_s, saved)
         if not chosen.any():
             return
         to_nics = pick(lost, chosen)
@@ -84,7 +91,11 @@ class Boosts:
         to_racks["kind"], to_racks["first"], to_nics["runs"] = RACKS, racks[chosen], NIC_BOOST * self._size
         shares = np.where(is_first[chosen], FIRST_BUSY_BOOST, BUSY_BOOST) if rates.is_busy else 1 - NIC_BOOST
         to_racks["runs"] = shares * self._size
-        self._add([to_racks, to_nics])
+        starts = self._head_starts.due(to_racks, self._lately, now) if may_mark else to_racks[:0]
+        self._add([to_racks, to_nics, starts])
+        if len(starts):  # they need all the room
+            is_replaced = np.isin(self._site.racks_of(self.flows), starts["first"]) & (self.flows["marked"] == 0)
+            self.flows = pick(self.flows, ~is_replaced)
         self._counters["boosts"] += len(to_nics)
 
     def are_pressing(self, now: float) -> np.ndarray:
@@ -116,6 +127,7 @@ class Boosts:
         come too late to help."""
         flows, is_rack = self.flows, self.flows["kind"] == RACKS
         least = np.where(flows["kind"] == NICS, NIC_BOOST, 1) * self._size * seconds
+        least[is_rack & (flows["marked"] > 0)] /= RUN / 3  # a head start is of long runs, and three boosts in size
         flows["runs"] -= np.maximum(sent, least.astype(np.int64))
         self.flows = pick(flows, (flows["runs"] > 0) & ~(is_rack & self._is_tried[flows["first"] * is_rack]))
 
@@ -145,7 +157,7 @@ def _crossings(graph, is_open, is_usable, first_tor, rack_of, segments, classes,
     is counted."""
     found, filled, route = np.zeros(MAX_HOPS // 2 * len(segments), COUNT), 0, np.zeros(MAX_HOPS, np.int32)
     for row in segments:
-        if row["purpose"] == BOOST and row["kind"] != SWITCHES:
+        if row["purpose"] == BOOST and row["kind"] != SWITCHES and not row["marked"]:
             rack = signed(row["first"] if row["kind"] == RACKS else rack_of[row["first"]])
             for way in (DOWN, UP):
                 node, large = first_tor + rack, row["large"] != 0 and way == DOWN  # a reply is always small

@@ -66,7 +66,7 @@ class OrderBook:
         every cell is."""
         every = [each.orders for each in self._standing.values()]
         fresh = [each.orders for each in self._standing.values() if not each.has_lapsed]
-        most = _fair_share([orders.total for orders in fresh], self._site.rates.marked)
+        most = _fair_share([orders.total for orders in fresh], self._site.rates.most_marked)
         boosts, self._boosts = join([NO_SEGMENTS, *self._boosts]), []
         lists = zip(*(orders.avoided for orders in every), strict=True)
         return Orders(

@@ -159,7 +159,8 @@ class Alerting:
             nodes.intersection_update(self._trials)
         for name, note in self._groups.write(now, is_owner).items():
             self.resolve(name, now, note)
-        for node, trial in self._trials.in_turn([it for it in self._trials.values() if it.fault is not None], now):
+        due = [it for it in self._trials.values() if it.fault is not None and self._has_turn(it, now)]
+        for node, trial in self._trials.in_turn(due, now):
             name, in_charge = self._site.name_of(node), is_owner and self._site.scope.owned[node]
             if self._writer.is_writing(name):
                 continue
@@ -241,6 +242,10 @@ class Alerting:
             self._kind_known.discard(node)
             for table in (self._fired_at, self._experiments, self._first_proved_at, self._forwards_since, self.held):
                 table.pop(node, None)
+
+    def _has_turn(self, trial: Trial, now: float) -> bool:
+        has_news = trial.proof is not None and now - trial.proof.at < FRESH_S
+        return not self._trials.are_many or trial.turn_at == now or has_news
 
     def _tell_without_proof(self, trial: Trial, said: AlertEvent, now: float) -> bool:
         """Writes the first update that is due, of those that need no new proof."""
@@ -342,7 +347,7 @@ class Alerting:
             return False
         if (said.kind == "congestion") != (fault["pattern"] == QUEUE) or said.kind == "down" or not said.share_lost:
             return False
-        news = self._experiments.news(trial, fault, said, said.page, now)
+        news = self._experiments.news(trial, fault, said, said.page, now, self._trials.are_many)
         if not news or self._may_be_due_a_page(trial, said, now):
             return False
         if (
@@ -438,7 +443,8 @@ class Alerting:
         neighbour's, and says nothing of the kind until it has been proved."""
         if trial.needs_proof or self._may_be_due_a_page(trial, said, now):
             return
-        if now < trial.kind_checked_at + self._trials.budget.crowding * RECENT_S:  # dozens of alerts may be open
+        rest_s = SILENT_S if self._trials.are_many else self._trials.budget.crowding * RECENT_S
+        if now < trial.kind_checked_at + rest_s:  # dozens of alerts may be open
             return
         trial.kind_checked_at = now
         kind = self._events.kind(self._proofs[trial.node], trial.lost_at - _down_s(said), now)

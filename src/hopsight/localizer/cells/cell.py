@@ -45,12 +45,14 @@ def site_of(site: Site, cell: int, folded: Callable[[int], Folding] | None = Non
     if len(site.cells) == 1:
         return site
     folding = folded(cell) if folded else Folding.of(site.fabric, site.graph, site.cells, cell)
-    even_share = max(float(np.mean(site.cells.of_switch == cell)), 1 / len(site.cells))
+    by_size = float(np.mean(site.cells.of_switch == cell))
+    even_share = max(by_size, 1 / len(site.cells))
     scope = Scope(folding.owned, folding.switches, site.nodes, min(OVERBOOKING * even_share, 1.0), folding)
     # A crowded fleet's background would use up all that each cell is given: see `Dispatcher._give_reserve`.
     least = min(max(even_share * site.rates.marked, 2 * FULL_RATE), site.rates.marked)
     marked = between(site.rates.marked, least, crowding_of(site.nodes))
-    (graph, listed), rates = build_graph(folding.fabric), replace(site.rates, marked=marked)
+    rates = replace(site.rates, marked=marked, most_marked=max(marked, by_size * site.rates.most_marked))
+    graph, listed = build_graph(folding.fabric)
     site = CellSite(*(getattr(site, field.name) for field in fields(site)))
     return replace(
         site, fabric=folding.fabric, graph=graph, listed=listed, routing=Routing(graph), rates=rates, scope=scope

@@ -74,6 +74,14 @@ class Flows:
         rows = self._log.having([node], since)
         return rows.compress(_meet_no_other_fault(self._known, int(node), rows))
 
+    def losing_racks(self, but: int) -> np.ndarray:
+        """The ToRs whose racks have lately lost several unmarked probes that crossed no known fault, nor that node."""
+        rows, graph = self._log.since(0), self._known.places.graph
+        rows = rows.compress((rows["loss"]["nic"] >= 0) & (rows["at"] > rows["at"].max(initial=0) - SILENT_S))
+        is_clear = _meet_no_other_fault(self._known, NONE, rows) & (rows["path"]["node"] != but).all(axis=1)
+        tors, counts = np.unique(graph.owner[graph.nic_port[rows["loss"]["nic"][is_clear]]], return_counts=True)
+        return np.asarray(tors[counts >= LEAST_EVENTS])
+
     def count_afresh(self, node: int, now: float) -> None:
         """Starts a new tally for a fault that has just become known."""
         since, last = now - 2 * SILENT_S, self._tallies.get(node)

@@ -34,6 +34,7 @@ from hopsight.topology.graph import ACROSS, BOUNCE, DOWN, NONE, UP, UPPER, ports
 
 LONGEST_S = 9.0  # derived: a page has 10 s to become precise
 READING_S = RECENT_S / 2  # chosen: between two readings of a table; about as often as orders change
+MOST_AT_ONCE = 6  # measured: among many faults; the others wait their turn
 TELLING_S = 3.0  # chosen: a detail waits so long for the others, so that one update says them all
 ARM_LOSSES, ARM_RATES = 20.0, (240, WATCH_RATE)  # chosen: an arm's losses a second, and its least and most probes
 ENOUGH_SAMPLES = 16  # derived: a rate from so many losses is out by a factor of 2 once in 100
@@ -57,14 +58,19 @@ class Experiments(dict[int, Experiment]):
     def __init__(self, evidence: Evidence) -> None:
         self._evidence, self._graph, self._random = evidence, evidence.site.graph, Random(0)
 
-    def news(self, trial: Trial, fault: np.void, said: Part, page: int, now: float) -> dict[str, Any]:
+    def news(
+        self, trial: Trial, fault: np.void, said: Part, page: int, now: float, are_many: bool = False
+    ) -> dict[str, Any]:
         """The fields of that part which its table now shows to be otherwise, if it is time to say so. It also gives
-        the trial the arms that are still needed. Once the experiment is over, only a new proof has the table read."""
+        the trial the arms that are still needed. Once the experiment is over, only a new proof has the table read.
+        Where faults `are_many`, it may have to wait for other experiments to end."""
         run = self.get(trial.node)
         if not run or run.subject != (page, said.place):
+            if are_many and self._running(now) >= MOST_AT_ONCE:
+                return {}
             run = self[trial.node] = Experiment((page, said.place), now, told_at=now, rated_at=now)
         reading_s = READING_S * self._evidence.site.batching
-        is_new = now < run.began_at + LONGEST_S + 2 * reading_s
+        is_new = now < run.began_at + LONGEST_S + 2 * reading_s and not (are_many and run.is_over)
         is_proved_anew = trial.proof is not None and trial.proof.at > run.read_at
         if now < run.read_at + reading_s * (4 if run.is_over else 1) or not (is_new or is_proved_anew):
             return {}
@@ -96,6 +102,9 @@ class Experiments(dict[int, Experiment]):
             return {}
         run.told_at = now
         return _with_rate(fields, rate, said)
+
+    def _running(self, now: float) -> int:
+        return sum(not run.is_over and now < run.began_at + LONGEST_S for run in self.values())
 
     def fields(self, node: int, findings: Findings, said: Part, page: int) -> dict[str, Any]:
         """That part's fields by a new proof's table. The probes behind a rate that was taken back give no other."""

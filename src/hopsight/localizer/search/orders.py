@@ -23,6 +23,7 @@ from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.policers import COPIES, LOOPBACKS, REPLIES
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE
 from hopsight.localizer.search.faulty_links import FaultyLinks
+from hopsight.localizer.search.first_pages import NEW_PAGE_RATE, rates_for_pages
 from hopsight.localizer.search.room import LEAST_LOOPED, NO_MIRROR, Room
 from hopsight.localizer.search.screen import Screen
 from hopsight.localizer.search.shadows import ShadowStreams
@@ -57,6 +58,7 @@ from hopsight.localizer.tuning import (
     WIDE_MARGIN,
 )
 from hopsight.plan.rounds import EVERY_MS, NICS, RACKS, SEGMENT, SWITCHES, Avoided, join, pick, segment
+from hopsight.prober.allowance import Allowance
 from hopsight.prober.tuning import BOOST_DROPS, BOOST_RATE
 from hopsight.topology.graph import DOWN, NONE, ports_of
 from hopsight.topology.routes import DETOUR_VISITS, ROUTED_HOME
@@ -66,8 +68,9 @@ MOST_REPEATS = 4  # chosen: of a trial's latest lost flows, those that are sent 
 STEADY_SHARE = 0.3  # chosen: of what is left at a policer, for each of the needs that are in no hurry
 ARMS_SHARE = 1 / 8  # chosen: of the marked probes, for all experiments together. New pages come first
 NEAR_PAGE_SHARE = 0.8  # chosen: of what is then left there, for the suspects that have lost marked probes
-NEW_PAGE_RATE = 1.5 * FULL_RATE  # measured: for a trial that is likely to page; more would come after its proof
 SPARED_LIMIT = FULL_RATE / 2  # chosen: the baseline spares a switch that lets fewer loopbacks a second through
+UNMARKED_COST = 1 / 8  # chosen: of an unmarked probe against a marked one, for the repeats of those that are lost
+OPEN_ALERTS_SHARE = 1 / 3  # measured: of what may be ordered beyond the usual allowance, however many are to page
 MOST_NEW_PAGES = 4  # chosen: a cell's, that get so much at once
 
 
@@ -83,6 +86,7 @@ class Dispatcher:
         self._repeated_to = 0  # in the log
         self.needing_copies: list[int] = []  # its suspects whose mirrors are policed
         self.tried_elsewhere: list[int] = []  # the same, of other cells
+        self._for_boosts = Allowance(trials.budget.boost_rate, 1.0, -math.inf)
         self._levels = np.bincount(self._site.fabric.level)
 
     def orders(self, watched: list[tuple[int, int, int]], now: float) -> messages.Orders:
@@ -138,7 +142,7 @@ class Dispatcher:
         caps = limits[REPLIES, site.fabric.first_tor : len(site.fabric)] / np.diff(site.fabric.rack_start).clip(1)
         racks = np.flatnonzero(np.isfinite(caps))
         limited = tuple(zip(racks.tolist(), caps[racks].tolist(), strict=True))
-        boosts = join([self.boosts(), self._repeats(now)])
+        boosts = join([self.boosts(now), self._repeats(now)])
         few = now - self._evidence.policers.overrun_at < SILENT_S
         rows = join([pick(rows, rows["runs"] > 0), self._top_ups.streams(now), self._slow_count.streams(now)])
         orders = messages.Orders(rows, self._avoided(now), limited, boosts=boosts, few_repeats=few, shadows=shadows)
@@ -199,31 +203,35 @@ class Dispatcher:
             new_pages[node], urgent[node] = _scaled(urgent[node], share), _scaled(urgent[node], 1 - share)
             if not urgent[node]:
                 del urgent[node]
-        self._give_to_new_pages({node: streams for node, streams in new_pages.items() if streams}, link_tests, fade)
+        open_alerts, most = _scaled(followed, share), site.rates.most_marked
+        most -= min(sum(stream.rate for stream in open_alerts), OPEN_ALERTS_SHARE * (most - site.rates.marked))
+        most = min(max(MOST_NEW_PAGES * NEW_PAGE_RATE, most - site.rates.marked / 2), most)
+        new_pages = {node: streams for node, streams in new_pages.items() if streams}
+        left = (
+            site.rates.most_marked - site.rates.marked / 2 - self._give_to_new_pages(new_pages, most, link_tests, fade)
+        )
         first_rows = len(self._rows)
-        self._give(_scaled(followed, share), STEADY_SHARE, site.rates.marked / 2)  # or alerts would resolve late
+        self._give(open_alerts, STEADY_SHARE, max(left, site.rates.marked / 2))  # or they would resolve late
         followed[:], half = _scaled(followed, 1 - share), site.rates.marked / 2
         # The rest of a cell's share is for whichever cells are likely to page.
         self._left = between(self._left, half / 2 if site.scope.folding else max(self._left, half), share)
         return first_rows
 
-    def _give_to_new_pages(self, wanted: dict[int, list[Stream]], link_tests: list[Stream], fade: float) -> None:
-        """Shares out marked probes among the suspects that have no alert yet. One cause can make suspects of a whole
-        pod. Those that have lost marked probes share what two would get, and the others what one would. At a policer
-        they leave room for the tests of their own links, without which their lost loopbacks may have died on a shut
-        link."""
-        trials = self._trials
-        groups = {node: (trials.area_of[node], trials[node].is_promising) for node in wanted}
-        sizes = Counter(groups.values())
-        shares = {node: min((1 + group[1]) / sizes[group], 1) for node, group in groups.items()}
-        most = max(MOST_NEW_PAGES * NEW_PAGE_RATE, self._site.rates.marked / 2)
-        each = min(NEW_PAGE_RATE, most / max(sum(shares.values()), 1), self._site.rates.marked)
+    def _give_to_new_pages(
+        self, wanted: dict[int, list[Stream]], most: float, link_tests: list[Stream], fade: float
+    ) -> float:
+        """Gives marked probes to the suspects that have no alert yet, and returns how many a second. At a policer they
+        leave room for the tests of their own links, without which their lost loopbacks may have died on a shut link."""
+        trials, before = self._trials, self._left
+        asked = {node: sum(stream.rate for stream in streams) for node, streams in wanted.items()}
+        rates = rates_for_pages(asked, trials, trials.area_of, most)
         later = [stream for streams in wanted.values() for stream in streams]
         for node, streams in wanted.items():
             later = later[len(streams) :]
             own_tests = [stream for stream in link_tests if stream.node == node]
-            given = self._give(streams, 1 - STEADY_SHARE, each * shares[node], later + own_tests)
+            given = self._give(streams, 1 - STEADY_SHARE, rates[node], later + own_tests)
             trials[node].spent = fade * trials[node].spent + (1 - fade) * sum(given)
+        return before - self._left
 
     def _give_by_need(self, wanted: dict[int, list[Stream]], fade: float) -> None:
         """Shares out probes among the trials. One that has not ended soon is unlikely to. So those that have had the
@@ -285,18 +293,22 @@ class Dispatcher:
         visits = {CROSSING: 0, ZIGZAG: ZIGZAG_VISITS, DETOUR: DETOUR_VISITS}.get(kind, 1)
         return segment(SWITCHES, node, runs, visits=visits, via=port, routed_home=kind == HOMEWARD, **shape)
 
-    def boosts(self) -> np.ndarray:
+    def boosts(self, now: float) -> np.ndarray:
         """The boosts for the routes of lost loopbacks. A rack is boosted by its prober, at once. A route waits for
-        this, since it may cross a policer."""
+        this, since it may cross a policer. Marked ones have an allowance: among many faults most routes lose, and the
+        unmarked ones then count against it too."""
         site, level, rows = self._site, self._site.graph.level, []
         known = self._evidence.policers.limits[COPIES]  # a late prober's bursts make some of these read far too low
         are_roomy = np.isinf(known).all() or np.median(known[np.isfinite(known)]) > BOOST_RATE / 2
+        self._for_boosts.refill(now)
         for loss, is_marked in self._screen.leads:
             probes = int((BOOST_DROPS if site.rates.is_busy and not is_marked else LEAST_EVENTS) / site.promise.loss)
             limits = self._evidence.policers.limits[:, path := loss["path"][: loss["hops"]]]
             lacks_room = is_marked and not (are_roomy or np.isinf(limits[COPIES]).all())
             lacks_room = lacks_room or bool(is_marked and np.isin(path, self.needing_copies).any())
+            lacks_room = lacks_room or ((is_marked or self._trials.are_many) and self._for_boosts.level <= 0)
             if np.isinf(limits[LOOPBACKS]).all() and not lacks_room:
+                self._for_boosts.level -= probes * (1 if is_marked else UNMARKED_COST * self._trials.are_many)
                 lowest, shape = int(level[path].max()), {name: loss[name] for name in ("traffic", "large", "key")}
                 shape |= {"marked": is_marked, "run": 1 + is_marked, "visits": (len(path) + 1) // 2 - lowest}
                 shape["routed_home"] = loss["nic"] == ROUTED_HOME

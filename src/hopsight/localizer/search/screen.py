@@ -48,6 +48,7 @@ LOUDER, QUIETER = range(2)
 MOST_LEADS = 16, 64  # chosen: routes that wait for a boost, in a roomy fabric and in a crowded one
 MOST_ODDS = 4  # chosen: times those that make a suspect
 STRONG_ODDS = 2.0  # chosen: about one more loss
+SURE_ODDS = 8.0  # measured: about two more again, which background seldom gives
 MARKED_AFTER = 2  # chosen: losses of a route's boost, after which the route gets a marked one
 BUSY_MARKED_AFTER = 3  # derived: the same from busy probers, whose boosts are smaller
 AGAINST_CREDIT = 5  # derived: with so many of their losses counted, those do a faulty ToR no good on average
@@ -100,6 +101,7 @@ class Screen:
         self.leads: list[tuple[np.void, bool]] = []  # lost loopbacks whose routes are to be boosted; whether marked
         self._boosted: dict[int, int] = {}  # the losses on each route that was lately boosted, by its key
         self._read_at, self._batch_s = now, BATCH_S
+        self.among_many = False  # faults: see `Trials.are_many`
         self._most_leads, is_busy = round(between(*MOST_LEADS, crowding)), evidence.site.rates.is_busy
         self._marked_after = BUSY_MARKED_AFTER if is_busy else MARKED_AFTER
         self._against_credit = AGAINST_CREDIT * is_busy  # only a busy prober's boosts of routes count towards `healthy`
@@ -128,7 +130,8 @@ class Screen:
             counted &= ~_were_bound_for(np.array(self._evidence.unreachable, np.int64), rows)
         if self._evidence.policers.are_any_known:
             counted &= ~_may_be_policed(self._evidence.policers.dropping_at, rows, now)
-        _add(self._evidence.known, self.tables, rows, counted, priors, seconds, self._batch_s, now, is_lead)
+        known, tables = self._evidence.known, self.tables
+        _add(known, tables, rows, counted, priors, seconds, self._batch_s, now, self.among_many, is_lead)
         for number in np.flatnonzero(is_lead)[: max(most_leads - len(self.leads), 0)].tolist():
             self.leads.append((losses[number], False))
             self._boosted[keys[number]] = 0
@@ -186,6 +189,10 @@ class Screen:
         second. Background and full queues seldom do: a queue takes its probes from one port or a few."""
         return bool(self._worst_test(node)[3] > self.tables.needed + STRONG_ODDS)
 
+    def is_sure(self, node: int) -> bool:
+        """Whether it is so far past the bar that its trial is all but certain to lose probes too."""
+        return bool(self._worst_test(node)[3] > self.tables.needed + SURE_ODDS)
+
     def forget_loopbacks(self, nodes: np.ndarray) -> None:
         """Clears the odds that lost loopbacks gave those switches, which would take half a minute to fade."""
         tests, is_tor = self.tables.tests, nodes >= self._evidence.site.fabric.first_tor
@@ -198,9 +205,10 @@ class Screen:
         """Whether the node's odds have been forgotten, and have not merely faded."""
         return bool(self.tables.suspicions[node, LOUDER]["excess"] <= 0)
 
-    def forget_loud(self, node: int) -> np.ndarray:
-        """Clears and returns the other nodes that seemed to lose much, until a loud cause at this one was known."""
-        nodes = _forget_loud(self.tables.tests.reshape(len(self.tables.tests), -1), self.tables.sought[LOUDER])
+    def forget_loud(self, node: int, among: np.ndarray) -> np.ndarray:
+        """Clears and returns the other nodes that seemed to lose much, until a loud cause at this one was known. It
+        looks only `among` those."""
+        nodes = _forget_loud(self.tables.tests.reshape(len(self.tables.tests), -1), among, self.tables.sought[LOUDER])
         nodes = nodes[nodes != node]
         self.tables.suspicions["excess"][nodes] = 0
         return np.asarray(nodes)
@@ -261,9 +269,9 @@ def _worst_test(tests, probes, node, sought):
 
 
 @kernel
-def _forget_loud(tests, sought):
+def _forget_loud(tests, among, sought):
     was_loud = np.zeros(len(tests), np.bool_)
-    for node in range(len(tests)):
+    for node in among:
         for test in tests[node]:
             if test["lost"] > LEAST_EVENTS + sought * test["probed"]:
                 test["lost"] = test["noise"] = test["spread"] = test["odds"][:] = 0
@@ -375,7 +383,7 @@ def _rate_by_hosts(row):
 
 
 @hot
-def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead):
+def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, among_many, is_lead):
     sought = tables.sought
     most_at_tor = MOST_TOR_NOISE * sought[LOUDER]
     for number, row in enumerate(rows):
@@ -385,7 +393,7 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
         if not is_steady[number] or by_hosts > LOUD / WIDE_MARGIN or is_policed or worst_link(known.links, row):
             continue
         causes, suspected = KNOWN_MARGIN * (row["explained"] + unnamed_rate(known, row) + by_hosts), 0.0
-        least, most, is_noise = 1.0, BACKGROUND, loss["flags"] & (UNMARKED | HELD) != 0
+        doubted, least, most, is_noise = 0.0, 1.0, BACKGROUND, loss["flags"] & (UNMARKED | HELD) != 0
         (at_nic, of_rack), at_port = _noise_at_nic(known.places.graph, tables.at_nics, row), BACKGROUND
         for hop in path:
             for size in range(1 + (hop["cell"] & LARGE) if _weight(row, hop) else 0):
@@ -394,6 +402,7 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                 noise *= of_rack if hop["node"] == path[loss["outward_hops"]]["node"] else 1
                 at_port = max(at_port, min(noise, most_at_tor) if tables.is_tor[hop["node"]] else noise)
             suspected += _weight(row, hop) * _suspected(known, tables, hop["node"])
+            doubted += _weight(row, hop) * tables.suspected[hop["node"]] * (not tables.is_tor[hop["node"]])
         is_lead[number] = loss["flags"] == UNMARKED and loss["nic"] < 0 and causes + suspected < sought[LOUDER]
         strength = LOOPED_SHARE if loss["nic"] < 0 and loss["flags"] & UNMARKED else 1.0
         lowest, gap = _gap_at_lowest(known.places.graph, tables, row)
@@ -407,6 +416,8 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
             for turn in range(2):  # only the likeliest on its path become suspects
                 for at, hop in enumerate(path):
                     node, way, traffic, weight = hop["node"], hop["way"], hop["cell"] // SORTS, _weight(row, hop)
+                    # Among many faults, what the switches above seem to lose is mostly other racks' loss.
+                    is_apart = among_many and tables.is_tor[node] and loss["nic"] >= 0 and tier == LOUDER
                     # A policer may have taken every later copy of a run's last probe, but seldom has.
                     is_near = at <= row["seen_at"] + 1 or not is_placed(row)
                     for size in range(hop["cell"] & LARGE if weight else -1, -1, -1):
@@ -423,6 +434,7 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                             test["odds"][tier] = min(test["odds"][tier] + prior, MOST_ODDS * tables.needed)
                             if tier == LOUDER:
                                 others += at_nic + at_port - most
+                                others = min(others, causes + at_nic + most_at_tor + doubted) if is_apart else others
                                 gain = share * loss["events"] * math.log1p(weight * sought[tier] / others)
                                 test["spread"] = min(
                                     test["spread"] + is_near * strength * gain + prior, MOST_ODDS * tables.needed
@@ -430,14 +442,15 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, is_lead)
                             share *= tier == LOUDER and is_noise
                             test["lost"] += share * most / (most + causes + suspected / ENOUGH)
                         odds = max(test["odds"][tier], test["spread"] * (tier == LOUDER))
-                        if odds - tables.needed < best - 1:
+                        if odds - tables.needed < best - 1 and not is_apart:
                             continue
                         # A busy test has more chances to pass any threshold.
                         rates = tables.rates[node, way, traffic]
                         chances = max(sought[tier] * (rates[LARGE] + rates[0] * (not size)), 1)
                         excess, found = odds - tables.needed - math.log(chances), tables.suspicions[node, tier]
                         best = max(best, excess)
-                        if turn and excess > max(best - 1, found["excess"] * (found["at"] > now - 1)):
+                        least_excess = 0.0 if is_apart else best - 1
+                        if turn and excess > max(least_excess, found["excess"] * (found["at"] > now - 1)):
                             found["excess"], found["way"], found["at"] = excess, way, now
                             found["cell"] = hop["cell"] & ~LARGE | size
                             found["loss"] = (test["lost"] - LEAST_EVENTS / 2) / (test["probed"] + ENOUGH)

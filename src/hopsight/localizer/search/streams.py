@@ -149,6 +149,8 @@ class Streams:
             return streams + self._following(trial, trial.faults[0], now)
         lead, aim = trial.lead, trial.aim
         rate = min(self._rate(trial, now), self._most_rate(trial, now))
+        beside = self._beside_other_suspects(trial, rate)
+        rate /= SEARCH_STEP if beside else 1
         # A proved link may be being compared with hidden ones. A whole switch's controls would spoil that.
         link = trial.fault if trial.fault is not None and hidden_links(self._evidence, trial.fault, now) else None
         aim = controlled = (link is not None and trial.fault_aim) or aim
@@ -173,24 +175,42 @@ class Streams:
         run = SHORT_RUN if is_whole else RUN
         if self._may_be_at_top(trial):
             streams += self.through(trial.node, Aim(BOUNCE, aim.cell | PINNED | LARGE), rate, run)
-        if trial.stage is not Stage.quiet or not trial.is_promising:  # other probes show whether it spares them
+        # Among many faults, the other trials' probes are its controls, and its page comes before its details.
+        is_plain = self._trials.are_many and trial.may_page and trial.wait in (Wait.losses, Wait.severity)
+        if not is_plain and (trial.stage is not Stage.quiet or not trial.is_promising):  # does it spare other probes?
             cell = self._random.randrange(self._site.classes) * SORTS + (not is_large)
             if trial.is_promising and lead is not None and lead["traffic"] == cell // SORTS:
                 cell = (cell // SORTS + 1) % self._site.classes * SORTS + LARGE  # is it really in that class alone?
             other = Aim(BOUNCE if aim.way != BOUNCE and self._is_tor(trial.node) else ACROSS, cell)
             other.cell |= PINNED * (other.way == BOUNCE or not self._is_tor(trial.node))
             streams += self.through(trial.node, other, (1 - FOCUS) * rate, run)
-        if trial.is_promising and not trial.is_everyday and (trial.fault is None or trial.wait is Wait.rival):
+        is_rivalled = trial.fault is None or trial.wait is Wait.rival
+        if trial.is_promising and is_rivalled and not (trial.is_everyday or is_plain):
             controlled = replace(controlled, cell=aim.cell) if self._is_policed(trial.node) else controlled
             streams += self._controls(trial, controlled, rate / 2, run, now)
+        elif trial.is_pressing and not (trial.is_promising or is_plain) and self._is_tor(trial.node):
+            # Its losses will need this control, which would else take one more round trip.
+            streams += [Stream(ZIGZAG, trial.node, rate / ZIGZAG_VISITS, aim.cell, run)] * self._can_loop(trial.node)
         if link is not None:
             streams += self._for_hidden_links(link, aim, rate / 2, run, now)
         elif trial.is_promising and lead is not None:
             streams += self._for_hidden_links(lead, aim, rate / 2, run, now)
         if trial.fault is not None and not trial.is_active(now):  # a new suspicion must not keep an old alert open
             streams += self._following(trial, trial.faults[0], now)
-        streams += self._small_loopbacks(trial)
+        streams += self._small_loopbacks(trial) + beside
         return streams + self._for_repeats(trial, now) + self._over_one_link(trial, 2 * rate)
+
+    def _beside_other_suspects(self, trial: Trial, rate: float) -> list[Stream]:
+        """Among many faults, zigzags through a ToR's pod, once the leaves alike are its only rival. Several faulty ToRs
+        are most of what is probed there, so more of their own losses would only favour the leaves."""
+        graph, lead = self._site.graph, trial.lead
+        if not (self._trials.are_many and self._is_tor(trial.node) and trial.wait is Wait.rival and _is_held_up(trial)):
+            return []
+        leaf = graph.peer[self._random.choice(ports_of(graph, trial.node, UPPER))]
+        tors = [tor for tor in graph.peer[ports_of(graph, leaf, LOWER)].tolist() if tor not in self._trials]
+        if lead is None or trial.aim.side != UPPER or not (tors := [*filter(self._can_loop, tors)]):
+            return []
+        return [Stream(ZIGZAG, self._random.choice(tors), rate / 2, trial.aim.cell)]
 
     def _small_loopbacks(self, trial: Trial) -> list[Stream]:
         """On dual stack, small loopbacks for a suspect that loses nearly all the large ones of one family. Only those
@@ -280,6 +300,8 @@ class Streams:
             return 2 * WATCH_RATE if self._awaits_twins(trial) else np.inf
         if self._site.graph.level[trial.node] <= 0:
             return budget.top_rate
+        if trial.is_sure and trial.stage is Stage.suspect:
+            return np.inf
         return budget.dosed_rate if trial.stage is not Stage.quiet and now - trial.began_at > FIRST_DOSE_S else np.inf
 
     def _rate(self, trial: Trial, now: float) -> float:
@@ -288,7 +310,7 @@ class Streams:
         if trial.stage is Stage.quiet:
             return FULL_RATE / (1 if trial.is_promising else 2)
         if not trial.is_promising or trial.lead is None:
-            return FULL_RATE / (SEARCH_STEP if trial.stage is Stage.lingering else 1)
+            return FULL_RATE / SEARCH_STEP if trial.stage is Stage.lingering else FULL_RATE * (1 + trial.is_sure)
         enough = 2 * ENOUGH / trial.lead["rate"] + 2 * WATCH_RATE if trial.lead["events"] > LEAST_EVENTS else np.inf
         is_stuck = trial.is_everyday or (trial.wait is Wait.rival and now - trial.promising_since > ACTIVE_S)
         return min(2 * FULL_RATE, enough) / (SEARCH_STEP if is_stuck or trial.wait is Wait.far_end else 1)
@@ -300,6 +322,8 @@ class Streams:
         rate *= 1 / 2 if followed.clean > OVER_ODDS else 1 if is_losing else 2
         # A localizer that takes over must gather its own odds, and may itself be gone in a few seconds.
         rate *= SEARCH_STEP if followed.clean < OVER_ODDS and followed.spell.seconds > QUIET_S - ACTIVE_S else 1
+        if is_losing and self._trials.are_many:
+            rate = min(rate, 1 / float(fault["rate"]))
         run = SHORT_RUN if fault["pattern"] in (OUTAGE, FLOWS) else RUN
         rate = max(rate, ENOUGH * run / SEARCH_STEP) * (run if run == SHORT_RUN else 1)
         if run == SHORT_RUN and trial.is_masked and trial.queue_shown_at > now - QUIET_S:

@@ -59,6 +59,7 @@ class Suspect:
     is_screened: bool = True  # whether the screen still suspects it
     was_screened: bool = False  # and whether it ever did: a trial may be opened for a dead link instead
     is_strong: bool = False  # whether it does so far past its bar
+    is_sure: bool = False  # and so far that a crowded fleet sends it all that a proof needs, at once
     sighted: Aim | None = None  # where the shadows show a loss at its switch that may be due a page
     was_recounted: bool = False  # it has seemed clear once, against the signs
     aimed_until: float = -math.inf  # its aim is not the screen's to change

@@ -13,6 +13,7 @@ from hopsight.localizer.search.followed import Followed
 from hopsight.localizer.search.suspect import Stage, Suspect
 from hopsight.localizer.tuning import (
     ACTIVE_S,
+    ENOUGH,
     LOUD,
     RECENT_S,
     SILENT_S,
@@ -42,6 +43,7 @@ class Trial(Suspect):
     arms: list[tuple[Aim, float]] = field(default_factory=list)  # of its alert's experiment, with their probes a second
     arms_until: float = -math.inf
     is_masked: bool = False  # a full queue, a policer or another switch's fault explains its lead's losses better
+    turn_at: float = -math.inf  # when a pass last looked at it: see `takes_turn`
     queue_shown_at: float = -math.inf  # when long runs last showed a full queue at its switch
 
     @property
@@ -100,6 +102,11 @@ class Trial(Suspect):
         """Whether the trial is likely to end in a new page. Where probes are short, such trials come first."""
         is_open = self.stage in (Stage.suspect, Stage.proved) and (self.needs_proof or not self.was_critical)
         return is_open and not self.is_everyday and (self.is_strong or self.is_promising)
+
+    @property
+    def is_pressing(self) -> bool:
+        """Whether it is all but sure to page, and not stuck, so that a large fleet spares it nothing."""
+        return self.is_sure and self.may_page and self.weighed < ENOUGH
 
     @property
     def is_everyday(self) -> bool:

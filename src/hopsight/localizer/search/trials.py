@@ -28,6 +28,7 @@ from hopsight.localizer.inference.vouched import weigh_as_sighted
 from hopsight.localizer.inference.weigh import Weighing, weigh
 from hopsight.localizer.inference.work import MOST_WORK, PASS_WORK, PER_LOGGED, PER_WEIGHING, WORK_SHARE, allowance
 from hopsight.localizer.inference.worse_leaf import weigh_as_worse_leaf
+from hopsight.localizer.search.bystanders import is_in_pod, sharing_paths
 from hopsight.localizer.search.doubt import is_explained
 from hopsight.localizer.search.following import Following
 from hopsight.localizer.search.in_turn import InTurn
@@ -52,7 +53,7 @@ from hopsight.localizer.search.stopping import (
 )
 from hopsight.localizer.search.suspect import Stage, is_promising
 from hopsight.localizer.search.trial import Aim, Trial
-from hopsight.localizer.search.turns import claim_of, is_due_weighing, is_lapsing, rest_s
+from hopsight.localizer.search.turns import claim_of, is_due_weighing, is_lapsing, is_near_page, rest_s, takes_turn
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     CLEAR_ODDS,
@@ -106,6 +107,8 @@ class Trials(dict[int, Trial]):
         self.in_turn = InTurn()
         self.sighted = Sighted(evidence)
         self.following = Following(evidence, screen, weakref.proxy(self))  # a cycle would outlive a pause
+        self.are_many = False  # the faults that are open or about to page: see `Budget.many_faults`
+        self._waiting = 0  # strong suspects that found no place
         self.changes = 0  # of what is known
         self.opens_weak = True  # a standby leaves those suspects, and quiet ones, to the owner
         self.least_rest_s = 0.0  # between two weighings of a few losses. A large fleet's standby has one
@@ -124,21 +127,31 @@ class Trials(dict[int, Trial]):
         if self._was_late:
             blamed = {trial.rival for trial in order if trial.is_promising and trial.wait is Wait.rival}
             order.sort(key=lambda trial: -claim_of(trial, by_news[trial.node], trial.node in blamed, now))
+            order.sort(key=lambda trial: self.are_many and not is_near_page(trial, by_news[trial.node]))
             order.sort(key=lambda trial: not is_lapsing(trial, by_news[trial.node], now))
             order.sort(key=lambda trial: not trial.may_page and now - trial.weighed_at < crowding * ACTIVE_S)
         self._is_short, self._was_late = self._was_late, False
-        is_short_of_cpu = self.is_overloaded(now) or self.is_starved(now)
+        faults = sum(trial.fault is not None or trial.may_page for trial in order) + self._waiting
+        self.are_many = faults > self.budget.many_faults
+        self._screen.among_many = self.are_many
+        is_short_of_cpu = self.is_overloaded(now) or self.is_starved(now) or self.are_many
         for _, trial in self.in_turn(order, now):
-            if self.get(trial.node) is not trial:
+            if self.get(trial.node) is not trial or not takes_turn(trial, self.are_many, now):
                 continue
             if trial.stage is Stage.quiet and not trial.is_promising and self.is_overloaded(now):
                 self.end(trial.node)
                 continue
             if trial.first_row < self._evidence.log.first:
                 self.count_afresh(trial, now)
-            news, is_due = self._evidence.news[trial.node], is_review or trial.stage.is_urgent
+            trial.is_sure |= trial.may_page and self._is_sure(trial.node)
+            news, is_due = (
+                self._evidence.news[trial.node],
+                is_review or trial.stage.is_urgent or (self.are_many and trial.stage is Stage.followed),
+            )
             is_rested = (since_s := now - trial.weighed_at) >= self.least_rest_s * (news < ENOUGH)
-            if news > trial.weighed and not (is_rested and since_s >= crowding * rest_s(trial, news, is_short_of_cpu)):
+            if news > trial.weighed and not (
+                is_rested and since_s >= crowding * rest_s(trial, news, is_short_of_cpu, self.are_many)
+            ):
                 self.following.count_while_resting(trial, now)
                 continue  # nor is it cleared, by probes whose losses have not been weighed
             if is_due and is_rested and is_due_weighing(trial, news, crowding, now):
@@ -273,15 +286,22 @@ class Trials(dict[int, Trial]):
 
     def _open_louder(self, now: float) -> None:
         """Opens trials while there are places: some for strong suspects, some for weak. Promising ones need none."""
-        marked, is_starved = self._site.rates.marked, self.is_starved(now)
+        rates, is_starved = self._site.rates, self.is_starved(now)
+        marked = rates.most_marked if self.are_many else rates.marked
         unsure = [trial for trial in self.values() if trial.stage is Stage.suspect and not trial.is_promising]
         strong = Counter(self._layer_of[trial.node] for trial in unsure if trial.is_strong)
-        weak = sum(not trial.is_strong for trial in unsure)
+        reopened = sum(trial.stage is Stage.proved and not trial.may_page for trial in self.values())
+        weak, self._waiting = sum(not trial.is_strong for trial in unsure), 0
         for node, way, cell in self._own_suspects(LOUDER, now - 1):
             found = self._screen.tables.suspicions[node, LOUDER]
             is_quiet = node in self and self[node].stage is Stage.quiet and self[node].is_promising and not is_starved
             if is_quiet and found["excess"] < 2 * self._screen.tables.needed:
                 continue  # quiet loss alone often gets that far, and would never be proved if its count began again
+            if (
+                self.are_many and node in self and self[node].was_critical and not self[node].needs_proof
+            ):  # a few at a time
+                reopened += reopened < SEARCH_STEP and self._suspect(node, Aim(way, cell), now)
+                continue
             is_loud = found["loss"] > LOUD  # so it needs few probes
             is_loud |= marked < WATCH_RATE and self._screen.is_strong(node)  # so few probes show no other loss
             least_places = 2 * SEARCH_STEP * is_loud
@@ -294,6 +314,8 @@ class Trials(dict[int, Trial]):
             places = (1 + marked / FULL_RATE) * (SEARCH_STEP if beside < MOST_IN_AREA else 1)
             if not beside or strong.total() < max(places, least_places):
                 strong[self._layer_of[node]] += self._suspect(node, Aim(way, cell), now)
+            else:
+                self._waiting += node not in self and beside < MOST_IN_AREA
 
     def _suspect(self, node: int, aim: Aim, now: float) -> bool:
         """Whether that is news. A long count would hide a loss that has just begun, so it is counted afresh."""
@@ -312,8 +334,13 @@ class Trials(dict[int, Trial]):
             trial.promising_since = math.inf
             self.count_afresh(trial, now)
         trial.is_strong = aim.port != NONE or self._screen.is_strong(node)
+        trial.is_sure = self._is_sure(node)
         self._note_suspected(trial, 2 * self._sought[LOUDER])
         return True
+
+    def _is_sure(self, node: int) -> bool:
+        """A switch above the pods never is, since any of their many faults makes it seem to lose."""
+        return self._site.batching > 1 and is_in_pod(self._evidence, node) and self._screen.is_sure(node)
 
     def _note_suspected(self, trial: Trial, rate: float) -> None:
         """Has the screen put so much loss on the suspect, and less on the others of its paths. A few leaves that are
@@ -469,7 +496,9 @@ class Trials(dict[int, Trial]):
         self._screen.forget_loopbacks(np.setdiff1d(area, losing))
 
     def drop_bystanders(self, node: int) -> None:
-        for other in self._screen.forget_loud(node).tolist():
+        # A roomy fleet can afford to suspect them all anew.
+        among = sharing_paths(self._evidence, self.area_of, node if self.budget.crowding else NONE, self.are_many)
+        for other in self._screen.forget_loud(node, among).tolist():
             self._cleared_at[other] = -math.inf
             if other in self and self[other].stage in (Stage.lingering, Stage.quiet) and not self[other].is_promising:
                 self.end(other)
@@ -568,6 +597,7 @@ class Trials(dict[int, Trial]):
         trial.was_screened |= trial.is_screened
         if trial.aim.port == NONE:  # or else a link's other end has asked for it
             trial.is_strong = trial.is_screened and self._screen.is_strong(trial.node)
+            trial.is_sure &= trial.is_strong
         if likeliest and trial.aim.port == NONE and now > max(trial.aimed_until, trial.began_at + 1):
             trial.aim = Aim(*likeliest)
 

@@ -13,10 +13,25 @@ IDLE_REST_S = 0.8  # chosen: and for a lead that lacks losses and has had few mo
 NEAR_PROOF = 8  # derived: the promised loss is not proved by fewer losses, so until then a lead is weighed less often
 
 
-def rest_s(trial: Trial, news: float, is_short_of_cpu: bool) -> float:
-    """The least time between two of its weighings in a crowded fleet. A smaller fleet needs only a part of that."""
+def takes_turn(trial: Trial, are_many: bool, now: float) -> bool:
+    """Whether this pass looks at the trial. Where faults `are_many`, most leave out one that is only followed."""
+    if are_many and trial.stage is Stage.followed and now < trial.turn_at + RECENT_S:
+        return False
+    trial.turn_at = now
+    return True
+
+
+def rest_s(trial: Trial, news: float, is_short_of_cpu: bool, are_many: bool = False) -> float:
+    """The least time between two of its weighings in a crowded fleet. A smaller fleet needs only a part of that. Where
+    faults `are_many`, a weighing must have a chance of changing what is done."""
     if is_short_of_cpu and news < ENOUGH and _has_paged(trial):
         return ACTIVE_S / 2
+    if are_many and news < (NEAR_PROOF if trial.is_promising else 2):
+        return ACTIVE_S / 2
+    if are_many and trial.wait is Wait.rival:
+        return RECENT_S
+    if trial.is_pressing and not is_short_of_cpu:
+        return PAGE_REST_S
     if trial.may_page and trial.is_promising:
         seconds = PAGE_REST_S
     elif trial.stage.is_urgent and not trial.is_everyday:
@@ -32,6 +47,8 @@ def is_due_weighing(trial: Trial, news: float, crowding: float, now: float) -> b
     waited_s = now - trial.weighed_at
     if news > MORE_NEWS * trial.weighed or (news > trial.weighed and waited_s > 1):
         return True
+    if trial.is_pressing and news >= NEAR_PROOF and (news > trial.weighed or trial.wait is Wait.rival):
+        return waited_s > PAGE_REST_S * (1 + (trial.wait is Wait.rival))
     idle_s = IDLE_REST_S * (trial.wait in (Wait.losses, Wait.severity)) if trial.is_promising else 1
     idle_s = ACTIVE_S if trial.is_everyday else idle_s
     return bool(news and trial.stage.is_urgent and waited_s > max(crowding * idle_s, RECENT_S / 2))
@@ -40,6 +57,11 @@ def is_due_weighing(trial: Trial, news: float, crowding: float, now: float) -> b
 def _has_paged(trial: Trial) -> bool:
     """Whether a trial's fault is only followed, and so loud that more weighing could not raise its alert's severity."""
     return trial.stage is Stage.followed and trial.fault is not None and trial.fault["rate"] > SOUGHT[LOUDER]
+
+
+def is_near_page(trial: Trial, news: float) -> bool:
+    """Whether its next weighing is likely to be its last: it has lacked only losses, and has had more."""
+    return trial.may_page and trial.wait is not Wait.rival and news >= max(NEAR_PROOF, trial.weighed + LEAST_EVENTS / 2)
 
 
 def is_lapsing(trial: Trial, news: float, now: float) -> bool:
