@@ -3,11 +3,15 @@
 import numpy as np
 import pytest
 
+from hopsight.localizer.evidence.known import new_fault, on_port
+from hopsight.localizer.evidence.losses import EATEN
+from hopsight.localizer.evidence.places import LEAVING
 from hopsight.localizer.evidence.uplinks import Way
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.located import is_placed
+from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
 from hopsight.localizer.search.trial import Aim, Stage, Trial
-from hopsight.topology.graph import DOWN, NONE, UPPER
+from hopsight.topology.graph import DOWN, NONE, UPPER, ports_of
 
 TOR = "tor-3-3"
 
@@ -43,3 +47,36 @@ def test_replies_that_only_a_count_puts_on_one_link_do_not_clear_its_leaf(bench,
     weighing = best_weighing(bench.evidence.known, bench.number[TOR], own)  # as if the others' had not been sampled
     assert weighing.fault["port"] != NONE
     assert is_placed(bench.evidence, weighing, bench.now).any() == is_named
+
+
+@pytest.mark.parametrize("is_leaf_faulty", [False, True])
+def test_single_replies_that_a_count_puts_on_a_link_may_be_its_leafs_dead_uplinks(bench, is_leaf_faulty: bool):
+    """No copy shows which uplink of the leaf they were to take, so the fault that is known there explains none."""
+    evidence, graph, leaf = bench.evidence, bench.site.graph, bench.number["leaf-3-1"]
+    evidence.policers.note_refusing([bench.number[TOR]], bench.now)
+    bench.probe(routes := bench.to_hosts("tor-3-*"), 0.5, run=2)
+    if is_leaf_faulty:
+        dead = new_fault(leaf, mode=EATEN, pattern=OUTAGE, rate=0.9)
+        evidence.known.set(leaf, on_port(evidence.places, dead, ports_of(graph, leaf, UPPER)[0], LEAVING))
+    bench.drop("leaf-3-1", 0.05, behind=TOR, eats_copy=True)
+    evidence._uplinks._short[Way(bench.number[TOR], UPPER, 0)] = leaf, bench.now
+    bench.probe(routes, 2, run=1)
+    weighing = best_weighing(evidence.known, bench.number[TOR], bench.rows_near(TOR))
+    weighing.fault["pattern"] = RANDOM  # which single probes fit just as well
+    assert graph.peer[weighing.fault["port"]] == leaf
+    assert is_placed(evidence, weighing, bench.now).any() != is_leaf_faulty
+
+
+@pytest.mark.parametrize("is_probed_since", [False, True])
+def test_probes_from_before_a_loss_began_do_not_clear_the_far_end_of_its_link(bench, is_probed_since: bool):
+    """The ToR eats what comes down, and since it began to, nearly all probes have come by one leaf."""
+    leaf = "leaf-3-0"
+    bench.probe(bench.loopbacks(TOR, "leaf-3-1"), 1, rate=24_000)
+    bench.drop(TOR, 0.005, behind=leaf, eats_copy=True)
+    for _ in bench.rounds(0.75 if is_probed_since else 0.25):
+        bench.send(bench.loopbacks(TOR, leaf), 60)
+        bench.send(bench.loopbacks("tor-3-[0-2]", leaf), 60)
+        bench.send(bench.loopbacks(TOR, "leaf-3-1"), 125 if is_probed_since else 1)
+    weighing = best_weighing(bench.evidence.known, bench.number[leaf], bench.rows_near(leaf))
+    assert bench.site.graph.peer[weighing.fault["port"]] == bench.number[TOR]
+    assert is_placed(bench.evidence, weighing, bench.now).any() == is_probed_since

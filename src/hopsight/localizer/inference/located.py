@@ -32,6 +32,7 @@ from hopsight.localizer.inference.own_links import lose_alike
 from hopsight.localizer.inference.patterns import RANDOM, unit_of
 from hopsight.localizer.inference.policed import may_be_policers
 from hopsight.localizer.inference.rivals import is_on_link
+from hopsight.localizer.inference.since_onset import controls_since_onset
 from hopsight.localizer.inference.unlisted import may_have_gone_elsewhere
 from hopsight.localizer.inference.weigh import Weighing, floors_of
 from hopsight.localizer.tuning import (
@@ -78,16 +79,17 @@ def _are_not_far_ends(evidence: Evidence, weighing: Weighing, is_shared: np.ndar
     # lack that copy by chance are the surest, so the others count too.
     if all(each @ ~is_shared > WIDE_MARGIN * (each @ is_shared) for each in (events, weighing.own_events)):
         return ~is_shared
-    if is_count_misled(known, fault):
+    if is_count_misled(evidence, weighing):
         return False
     is_shadowed = weighing.sighting and not weighing.sighting.is_routed  # over the far end's other links too
     if is_shadowed and not has_bundle(evidence.site, int(evidence.site.graph.peer[fault["port"]])):
         return True
     is_tor = bool(fault["node"] >= evidence.site.fabric.first_tor)
+    shared = events * is_shared * controls_since_onset(weighing, events * is_shared > 0)
     # Links to other switches with a proved fault accuse the far end, so it may also be cleared by the rest alone.
     for hidden_from in (max(LOUD, WIDE_MARGIN * fault["rate"]), fault["rate"] / WIDE_MARGIN):
         share, in_view = _other_links_in_view(evidence, fault, rows["at"][0], now, hidden_from)
-        in_sight = share * events * is_shared
+        in_sight = share * shared
         if is_far_end_clear(known, fault, rows, weighing.hops, in_sight, in_view, is_tor):
             # Counts of probes fade slowly, so the other links may seem spared by probes whose losses are older.
             older = _losses_just_before(evidence, fault, rows["at"][0], now, hidden_from)
