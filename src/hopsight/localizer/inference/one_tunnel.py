@@ -2,16 +2,19 @@
 
 import numpy as np
 
-from hopsight.cluster.messages import PINNED, SCATTERED, SORTS
+from hopsight.cluster.messages import LARGE, PINNED, SCATTERED, SLOW_HOST, SORTS
 from hopsight.localizer.evidence.evidence import Evidence
-from hopsight.localizer.evidence.known import changed
-from hopsight.localizer.evidence.losses import take
-from hopsight.localizer.evidence.places import PROBES
+from hopsight.localizer.evidence.known import changed, on_whole
+from hopsight.localizer.evidence.losses import HOST, take
+from hopsight.localizer.evidence.places import BY_CHIP, PROBES, Places
+from hopsight.localizer.inference.fit import routed_and_looped
 from hopsight.localizer.inference.neighbours import could_lose
+from hopsight.localizer.inference.patterns import RANDOM
 from hopsight.localizer.inference.weigh import Weighing
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     ENOUGH,
+    GROSS_LOSS,
     LARGE_SHARE,
     LEAST_EVENTS,
     LOUD,
@@ -45,10 +48,28 @@ def may_end_one_family(evidence: Evidence, weighing: Weighing, now: float) -> bo
     from_above = here @ (is_here & (near["way"] >> 1 == UPPER)).any(axis=1)
     if len(ports_of(evidence.site.graph, node, UPPER)) and WIDE_MARGIN**2 * from_above < here.sum():
         return False
-    lost = np.append(take(logged, is_here.any(axis=1))["loss"], evidence.flows.lost_through(node, since)["loss"])
+    is_own = (is_here & (near["weights"][..., :HOST].max(axis=-1) > 0.5)).any(axis=1)
+    is_own &= (near["weights"][:, 0, HOST] < 0.5) | (logged["loss"]["flags"] & SLOW_HOST == 0)
+    lost = np.append(take(logged, is_own)["loss"], evidence.flows.lost_through(node, since)["loss"])
     routed = lost[lost["nic"] >= 0]
     spared, hit = np.bincount(is_hit[routed["traffic"]], routed["probes"], 2)
-    return bool(hit < WIDE_MARGIN * (LEAST_EVENTS + spared))
+    if_alike = weighing.fault["rate"] * _routed_probes(evidence.places, weighing.fault, is_hit)
+    return bool(hit < max(WIDE_MARGIN * (LEAST_EVENTS + spared), TINY_SHARE * if_alike))
+
+
+def has_stopped_tunnel(evidence: Evidence, proved: np.void, weighing: Weighing, now: float) -> bool:
+    """Whether a switch with a far lighter fault that is `proved` loses nearly all of one family's loopbacks, as a
+    stopped tunnel does. Those would seem to be that fault's for ever."""
+    is_total = weighing.fault["rate"] > GROSS_LOSS > proved["rate"] and weighing.fault["events"] > ENOUGH / 2
+    return bool(is_total and may_end_one_family(evidence, weighing, now))
+
+
+def _routed_probes(places: Places, fault: np.void, is_hit: np.ndarray) -> float:
+    """The marked routed probes of those classes that the fault would have met, were it no tunnel's. A trial sends far
+    more in the family that it suspects, so any slight loss takes more of that family's."""
+    wide = fault if fault["slot"] >= BY_CHIP else on_whole(places, fault)
+    alike = (changed(wide, traffic=each, sort=fault["sort"] & LARGE, pattern=RANDOM) for each in np.flatnonzero(is_hit))
+    return sum(routed_and_looped(places, each)[0] for each in alike)
 
 
 def _has_survivors(losses: np.ndarray) -> bool:

@@ -17,6 +17,7 @@ from hopsight.localizer.evidence.policers import LOOPBACKS
 from hopsight.localizer.inference.elsewhere import is_narrow, rows_elsewhere
 from hopsight.localizer.inference.fit import probed_by
 from hopsight.localizer.inference.neighbours import could_lose
+from hopsight.localizer.inference.one_tunnel import has_stopped_tunnel
 from hopsight.localizer.inference.patterns import OUTAGE, QUEUE, RANDOM
 from hopsight.localizer.inference.proof import Proof, check
 from hopsight.localizer.inference.rivals import is_on_link
@@ -134,6 +135,9 @@ class Following:
 
     def note_weighing(self, trial: Trial, weighing: Weighing, now: float) -> None:
         evidence, trial.is_masked = self._evidence, self._is_masked(trial, weighing, now)
+        if has_stopped_tunnel(evidence, trial.faults[0].fault, weighing, now):  # so routed probes must follow the fault
+            evidence.policers.note_refusing([trial.node], now)
+            trial.is_masked = True
         for followed in trial.faults:
             if followed.is_apart:
                 continue
