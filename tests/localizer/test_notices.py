@@ -504,3 +504,27 @@ def test_no_host_is_called_off_in_the_seconds_after_its_tors_mirror_begins_to_lo
         tallies[[messages.DELIVERED, messages.UNDELIVERED]] = 51, 15
         bench.evidence.links.table["passed_at"][bench.site.graph.nic_port[nics[6:]]] = bench.now
         assert ("hosts_off", TOR) not in noticed(bench)
+
+
+def test_replies_that_a_leaf_loses_are_no_loss_at_the_hosts_of_a_tor_that_misses_most_copies(bench) -> None:
+    bench.missing |= {TOR: 0.9, "leaf-*": 0.99}
+    bench.drop("leaf-*", 0.1, behind=TOR)
+    for _ in bench.rounds(6):
+        bench.send(bench.to_hosts(TOR), 300, 1)
+        assert not bench.watch.surveyor.notices.has_last_hop_loss(bench.now)[bench.number[TOR]]
+
+
+@pytest.mark.parametrize("is_on_way_in", [False, True])
+def test_probes_that_hosts_drop_and_whose_copies_are_missing_are_no_loss_of_their_whole_pod(new_bench, is_on_way_in):
+    bench = new_bench(mirror_egress=False, tors_per_pod=2, erspan=1)
+    bench.missing["tor-*"] = 0.04
+    for large in (False, True):
+        bench.probe(bench.to_hosts("tor-1-*"), 0.5, large=large)
+    bench.drop("tor-1-*", 0.3 * is_on_way_in, behind="leaf-*", eats_copy=True)
+    bench.drop("tor-1-0", 0.9999)
+    bench.drop("host", 0.95, behind="tor-1-*")
+    for _ in bench.rounds(6):
+        report(bench)
+        bench.send(bench.to_hosts("tor-1-*"), 400, 1)
+        bench.send(bench.loopbacks("tor-1-*"), 200, 1)
+    assert (("ambiguous_loss", "tor-1-1") in noticed(bench)) == is_on_way_in

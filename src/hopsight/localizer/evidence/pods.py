@@ -28,7 +28,7 @@ from hopsight.cluster.messages import (
     UNMARKED,
 )
 from hopsight.localizer.evidence.known import ANY, Known
-from hopsight.localizer.evidence.losses import EATEN, SHOWN, is_placed
+from hopsight.localizer.evidence.losses import EATEN, ROW, SHOWN, is_placed
 from hopsight.localizer.evidence.mirrors import ANY_COPY, Mirrors
 from hopsight.localizer.evidence.places import ENTERING, PROBES, WAY
 from hopsight.localizer.tuning import (
@@ -51,6 +51,7 @@ TOLD_S = 2 * RECENT_S  # derived: the census is told of once a round, up to a ro
 SAME_ROUND_S = RECENT_S / 16  # chosen: two looks at one round date it alike, but for their time in transit
 FADE_S = SILENT_S / 2  # chosen: a share of loss is measured over so long
 HEAVY = TINY_SHARE  # chosen: from this share up, the census and a few runs measure each ToR's loss
+ECHO_MARGIN = 2.0  # chosen: a share of missing copies is measured on only a hundred of them
 NOTICED = HEAVY / 4  # measured: loss of 5% reads as about 3%. A notice must also last, so a rough measure will do
 
 
@@ -89,7 +90,8 @@ class Outage:
     tors: list[int]  # but for those that had stopped before it
     voids_losses: bool = True  # or else it is only worth a notice
     is_news: bool = True  # or else nearly all its losses were at ToRs with known faults
-    # From when probes died whose passing would have been seen. Before that, none of those may have been sent.
+    # From when probes died whose passing would have been seen. Before that, none of those may have been sent, or
+    # the probes may only have lacked their ToRs' copies.
     shown_since: float = -math.inf
 
 
@@ -122,6 +124,7 @@ class Pods:
         self._has = np.array([kind.has(self._cells) for kind in self._kinds])
         self._traffic = defaultdict[tuple[int, Kind], Traffic](Traffic)  # where probes have lately been lost
         self._watched = np.zeros(0, np.int64)  # in order: the pods where they were lost on their way to several ToRs
+        self._unanswered = np.zeros(site.nodes)  # fading, while any pod is watched: probes lost just after a ToR's copy
         self.worse_leaves: list[int] = []  # of pods whose ToRs all lose much: those that lose more than another leaf
 
     def add(self, rows: np.ndarray, tallies: np.ndarray, before: np.ndarray, at: float, now: float) -> None:
@@ -133,6 +136,7 @@ class Pods:
                 if kind.traffic in (ANY, traffic) and kind.is_large <= is_large:
                     self._traffic[int(self._pod_of[stop.tor]), kind].stops.append(stop)
         if len(self._watched):
+            _count_unanswered(rows, self._unanswered)
             passed = self.came_up(now) - before
             for pod, kind in _find_passes(self._watched, passed, self._pod_of, first_tor, switches, tallies):
                 insort(self._traffic[pod, self._kinds[kind]].passes, at)
@@ -142,11 +146,13 @@ class Pods:
         return np.asarray(_came_up(self._places.recent, self._places.updated_at, self._watched, self._has, now))
 
     def warm_up(self) -> None:
-        """Compiles the loop that runs only while a pod is watched."""
+        """Compiles the loops that run only while a pod is watched."""
+        _count_unanswered(np.zeros(0, ROW), self._unanswered)
         _find_passes(self._watched, self.came_up(0.0), self._pod_of, 0, 0, np.zeros(0, CROSSING))
 
     def review(self, can_loop: np.ndarray, now: float) -> None:
         seconds, self._reviewed_at = min(now - self._reviewed_at, RECENT_S), now
+        self._unanswered *= math.exp(-seconds / FADE_S)
         watched, self.worse_leaves = {*self._watched.tolist()}, []
         for (pod, kind), traffic in [*self._traffic.items()]:
             if pod not in watched:  # then nothing says what passed beside them
@@ -218,7 +224,8 @@ class Pods:
         at, leaf, tor, _, _, *counts = np.array(stops).T
         for end in (leaf, tor):
             lost += [np.bincount(end.astype(int), it * np.exp((at - now) / FADE_S), len(lost[0])) for it in counts]
-        shares = lost[0, nodes] / (traffic.crossed + RECENT_S * rates + lost[1, nodes] + 1)
+        probed = traffic.crossed + RECENT_S * rates + lost[1, nodes] + 1
+        shares = lost[0, nodes] / probed
         in_use = self._leaves_in_use(pod, now)
         of_leaves = shares[len(tors) :][np.isin(self._leaves[pod], in_use)]
         if (self._known.faults["rate"][in_use] > of_leaves / WIDE_MARGIN).all():
@@ -228,11 +235,18 @@ class Pods:
         last = traffic.heavy if traffic.heavy and at.max() < traffic.heavy.until + ACTIVE_S else None
         if is_alike and share > NOTICED:
             voids_losses = bool(share > HEAVY or len(self._leaves[pod]) > 1 or (last and last.voids_losses))
-            traffic.heavy = Outage(
-                last.since if last else float(at.max()), float(at.max()), sorted(sound), voids_losses
-            )
+            until, echoes = float(at.max()), self._by_missing_copies(tors) / probed[: len(tors)]
+            is_shown = np.sort((shares[: len(tors)] - echoes)[is_sound])[(len(sound) - 1) // 2] > NOTICED
+            shown_since = min(last.shown_since if last else until, until) if is_shown else math.inf
+            since = last.since if last else until
+            traffic.heavy = Outage(since, until, sorted(sound), voids_losses, shown_since=shown_since)
         if (is_alike and share > NOTICED) or not self._known.can_loop[self._leaves[pod]].all():
             self._compare_leaves(self._leaves[pod], rates[len(tors) :], traffic, stops, seconds, now)
+
+    def _by_missing_copies(self, tors: np.ndarray) -> np.ndarray:
+        """For each ToR, how many probes may seem lost on their way in, though it or its hosts dropped them."""
+        missing = self._mirrors.shares[tors, :, ANY_COPY].max(axis=1).clip(max=LOSSY_MIRROR)
+        return np.asarray(ECHO_MARGIN * missing * self._unanswered[tors])
 
     def _compare_leaves(
         self, leaves: np.ndarray, rates: np.ndarray, traffic: Traffic, stops: list[Stop], seconds: float, now: float
@@ -307,6 +321,15 @@ def _find_stops(rows, first_tor, switches):
             kind = signed(loss["traffic"]), loss["large"] != 0
             stops.append((*kind, leaf, tor, is_routed, is_whole, probes, uncounted))
     return stops
+
+
+@kernel
+def _count_unanswered(rows, counts):
+    """Adds, for each ToR, the marked probes for its hosts that it copied and that were never seen again."""
+    for row in rows:
+        loss = row["loss"]
+        if loss["nic"] >= 0 and row["seen_at"] == loss["outward_hops"] and not loss["flags"] & UNMARKED:
+            counts[row["path"][row["seen_at"]]["node"]] += loss["probes"]
 
 
 @kernel

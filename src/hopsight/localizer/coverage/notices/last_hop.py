@@ -21,6 +21,7 @@ from hopsight.localizer.tuning import ACTIVE_S, KNOWN_MARGIN, QUIET_SHARE, SILEN
 from hopsight.topology.graph import DOWN
 
 MISSING_MARGIN = 4  # chosen: a reply's copies may all be missing so many times as often as their mean says
+LIKE_SEEN = 1 / 2  # chosen: replies that lack their copy count for at most this share of those that have it
 EXCESS = 4  # chosen: marked losses in SILENT_S, beyond those of quiet loss, that are more than chance
 MOST_EXCESS = 4 * EXCESS  # derived: so many fade in 4 s, and the notice's gap then ends it within 20 s of the loss
 
@@ -108,12 +109,13 @@ class LastHop:
 def _count_at_hosts(known, rows, shares, quiet, at_hosts):
     """Counts losses at hosts, less the replies that were lost further on and only lack their copies. Where known faults
     leave such copies too, each counts for so little that the sum is above the `quiet` rate only if the hosts' own share
-    is."""
+    is. So it does where the ToR misses many copies, since few replies are then seen to be lost further on."""
     for row in rows:
         loss, tor = row["loss"], row["path"][row["loss"]["outward_hops"]]["node"]
         if loss["nic"] >= 0 and loss["flags"] < SLOW_HOST and not loss["flags"] & UNMARKED:
             hops_back, missing = row["seen_at"] - signed(loss["outward_hops"]), shares[tor, 0, ANY_COPY]
             own = quiet / (quiet + KNOWN_MARGIN * (row["explained"] + unnamed_rate(known, row)))
+            own *= min((1 - missing) / max(missing, 1e-9) * LIKE_SEEN, 1.0)
             at_hosts[tor, 0] += loss["events"] * own * (row["path"][row["seen_at"]]["weights"][HOST] == 1)
             apart = loss["events"] if loss["flags"] & WHOLE_RUN else loss["probes"]  # each may lack its copies alone
             at_hosts[tor, 0] -= apart * (hops_back > 0) * min(MISSING_MARGIN * missing ** max(hops_back, 1), 1.0)
