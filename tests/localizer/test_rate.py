@@ -236,3 +236,14 @@ def test_no_rate_is_given_that_its_own_interval_allows_to_be_over_four_times_the
     fault, _ = Events(bench.evidence).read_signature(bench.number[SPINE], part)
     rate = Findings(bench.evidence, fault, bench.now).rate
     assert not rate or rate.loss.estimate <= 4 * rate.loss.low, "it gives a rate from too few losses"
+
+
+@pytest.mark.parametrize("missing", [0.01, 0.03])
+def test_what_a_racks_hosts_drop_does_not_raise_its_tors_rate_for_lack_of_egress_copies(new_bench, missing: float):
+    bench, tor = new_bench(erspan=1), "tor-3-3"
+    bench.missing[tor] = missing
+    bench.drop(tor, 0.0003, ahead="host")
+    bench.probe(bench.to_hosts(tor), 4)
+    bench.drop("host", 0.2, behind=tor)
+    bench.probe(bench.to_hosts(tor), 3)
+    assert read(bench, tor, 0.0003).estimate == pytest.approx(0.0003, rel=0.6)

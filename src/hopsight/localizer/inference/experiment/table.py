@@ -28,6 +28,7 @@ from hopsight.localizer.inference.experiment.counting import (
     far_worse_link,
     lost_at_switch,
 )
+from hopsight.localizer.inference.experiment.stalls import leave_out_stalls
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     QUIET_S,
@@ -95,7 +96,9 @@ def table_of(evidence: Evidence, fault: np.void, now: float, least_rate: float =
     is_below_policed = bool(np.isfinite(limits[COPIES, above]).any())
     policers = limits[LOOPBACKS], is_below_policed
     entries = count_losses(evidence.places, axes, fault, shared, rows, numbers, *policers, counts)
-    return Table(fault, counts[:, :, :LEFT_OUT], entries, since + moment_s * np.arange(moments), other_ports)
+    times = since + moment_s * np.arange(moments)
+    entries = leave_out_stalls(evidence, fault, rows, numbers, times, counts, entries)
+    return Table(fault, counts[:, :, :LEFT_OUT], entries, times, other_ports)
 
 
 def shared_stage(fault: np.void) -> int:
