@@ -147,6 +147,13 @@ def test_the_tors_numbers_show_a_lost_egress_copy(site, numbers: list[tuple[int,
     assert judged(site, plan, sent) == [expected]
 
 
+@pytest.mark.parametrize(("following", "expected"), [((8, 9), NETWORK), ((9, 10), UNKNOWN), ((12, 13), UNKNOWN)])
+def test_the_tors_numbers_show_a_drop_though_the_analyzers_may_have_lost_copies(site, following, expected) -> None:
+    plan, sent = round_of(site, [*SOUND, "into-tor ok"], captured=False)
+    sent.traces["sequences"][-2:, :2] = (7, 0), following
+    assert judged(site, plan, sent) == [expected]
+
+
 def test_no_mirror_is_sound_while_the_analyzers_themselves_lose_copies(site) -> None:
     assert judged(site, *round_of(site, [*SOUND, "to-tor to-host ok"], captured=False)) == [UNKNOWN] * 2
 

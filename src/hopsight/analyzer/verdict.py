@@ -127,8 +127,10 @@ def _ending_near_host(sent, counts, egress, index, start, stop, later, row):
     traces, last, is_large = sent.traces, last_point(sent.traces[index]["seen"]), row["large"] != 0
     to_host = 2 * signed(traces[index]["outward_hops"]) - 1
     tor = signed(traces[index]["path"][to_host >> 1])
-    if not sent.captured:
-        return MAYBE_AT_HOST
+    if not sent.captured:  # then only the ToR's numbers can show that a copy was never made
+        is_inside = last == to_host - 1 and egress[tor] != EGRESS_NONE
+        if not (is_inside and _is_shown_by_numbers(traces[start:stop], index - start, egress[tor])):
+            return MAYBE_AT_HOST
     if last == to_host:  # this copy shows that the mirror was on, so only its reply's is in doubt
         return MAYBE_AT_HOST if is_lossy(counts, tor, later >> to_host + 1 & 1 != 0) else AT_HOST
     point = to_host - (egress[tor] == EGRESS_NONE)  # the last before the host
