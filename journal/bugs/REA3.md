@@ -21,3 +21,6 @@ The cost is that a ToR's leaves are `partial` for as long as it loses so much. T
 **It has an expected failure again.** Beside a ToR that loses 40%, the leaf's 0.3% was paged on none of seeds 1 to 4.
 The false `healthy` is **not** closed either. Beside a ToR that loses 0.4%, a leaf that drops 0.1% of that ToR's east-west traffic was never paged, and read healthy after 10 s on three of seeds 1 to 6. Without the ToR's fault it never read healthy, and five of the six were paged in time.
 No check sees that, since `overdue_never_healthy` is content if either end of a link is not healthy. `test_a_leaf_does_not_read_healthy_while_it_loses_what_is_due_from_a_tor_with_a_quiet_fault` shows it.
+
+**Tried: more probes.** With 8,000 marked loopbacks a second over those uplinks, from 1 s after the alert, the leaf read healthy when overdue in none of 8 seeds, against 4. It was paged in only one.
+It was not kept: it makes a small simulation 45% dearer, and 250 faults would take two million marked probes a second.

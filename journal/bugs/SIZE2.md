@@ -8,3 +8,5 @@
 **How it showed.** Among many faults, a border lost 0.1% east-west in outages of 0.05 ms, whatever the size. It was rightly paged, and 15.7 s after the fault began an update said that the loss was mainly of large packets.
 
 **Cause.** Not traced. The fault had ended 3.7 s before that update, so small probes that were sent after its end may have counted as spared.
+
+That guess is unlikely. Sizes are compared moment by moment, and a moment with no loss counts for nothing. Built by hand, 2 s of lost large probes and then 3 s of spared small ones gave no size.
