@@ -1,6 +1,6 @@
 # REST8: With clustered Alertmanagers, a node's start gives `HopsightBlind` a false all-clear
 
-- **State:** partly
+- **State:** fixed
 - **Kind:** false statement
 - **Test:** `tests/notify/test_node_start.py`
 - **Found by:** an independent test of the clients and connectors
@@ -11,5 +11,7 @@
 
 **Fix.** A node that starts does so only if the peer holds no heartbeat.
 
-**What remains.** The script that showed it still fails, in 2 runs of 2. A trace shows that the restarted node now resolves nothing. But the peers had started a minute before, and the nodes then resolve it twice:
-once for the missing heartbeat, and again for the new one. By the times, the last peer waits 30 s for each. Leaving out the second, and the first where another node has begun the heartbeat, should halve that minute. It has not been tried.
+That was not enough, since the peers' own start has the same effect. Leaving out the second resolution, for the heartbeat that follows none, was not either: the script still failed.
+So in a cluster the end is now repeated only at the first peer, once that has settled. It waits for nobody, so it cannot pass an old end on after a new page, and it has the others' log of what the pager was told.
+
+**Cost.** One more request to each peer after its restart. If every peer has restarted and the first cannot be reached, the repeated all-clear waits until it can.

@@ -1,11 +1,19 @@
 """What an api node tells an Alertmanager as it starts, and the operator of notices that do not get there."""
 
+import json
 from types import SimpleNamespace
 
+import httpx
+import pytest
+
+from hopsight.base.config import Alertmanager, Notify
 from hopsight.ledger.alerts.state import AlertState
 from hopsight.notify.notifiers import troubles_with_notices
-from hopsight.notify.posted import HEARTBEAT, timestamp
+from hopsight.notify.posted import BLIND, HEARTBEAT, timestamp
 from hopsight.notify.restarts import Restarts
+from tests.notify.test_last_known import Node, site
+
+__all__ = ["site"]
 
 
 def finds_restarted(restarts: Restarts, *heartbeats_since: float) -> bool:
@@ -34,3 +42,20 @@ def test_the_heartbeat_that_follows_a_peers_restart_is_not_taken_for_another():
     restarts = Restarts()
     assert finds_restarted(restarts)
     assert not finds_restarted(restarts, 999), "it resolves them twice"
+
+
+@pytest.mark.parametrize(("name", "ends"), [("a", 1), ("b", 0)])
+def test_only_the_first_peer_of_a_cluster_is_told_again_that_blindness_is_over(site, name, ends):
+    def call(method: str, url: str, headers: dict, body: bytes | None) -> httpx.Response:
+        posted.extend(alert["labels"]["alertname"] for alert in json.loads(body or "[]"))
+        if url.endswith("status"):
+            return httpx.Response(200, json={"cluster": cluster})
+        return site.call(method, url, headers, body)
+
+    node, posted, cluster = Node(site), [], {"name": name, "status": "settling", "peers": [{"name": name}]}
+    node._notifier._settings = Notify(alertmanagers=dict.fromkeys("ab", Alertmanager(url="http://127.0.0.1:1")))
+    node._notifier._call = call
+    site.run(3, node)
+    cluster |= {"status": "ready", "peers": [{"name": "a"}, {"name": "b"}]}
+    site.run(3, node)
+    assert posted.count(BLIND) == ends

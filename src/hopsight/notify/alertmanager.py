@@ -25,7 +25,15 @@ from hopsight.ledger.alerts.state import Alert, AlertState
 from hopsight.ledger.client import LedgerUnavailable
 from hopsight.ledger.etcd.calls import GIVE_UP_S
 from hopsight.ledger.history import History
-from hopsight.notify.all_clears import AllClears, Lapse, ending_at, is_said_to_be_over, peers_after, without_ends
+from hopsight.notify.all_clears import (
+    AllClears,
+    Lapse,
+    ending_at,
+    goes_first,
+    is_said_to_be_over,
+    peers_after,
+    without_ends,
+)
 from hopsight.notify.last_known import LastKnown
 from hopsight.notify.lost_pages import LostPages, renewed
 from hopsight.notify.notifier import FIRST_RETRY_S, Caller, Undelivered, clock_of
@@ -146,10 +154,10 @@ class AlertmanagerNotifier(PeerNotifier):
         ending = self._ends_dated_ahead([page for page in held if key_of(page["labels"]) in waiting], alerts, peer_now)
         faults, health = faults + named(FAULT, ending), health + named(BLIND, ending)
         unsettled = self._unsettled(held, peer_now) if unconfirmed else []
-        self._send([*health, *unsettled, *self._routing.dress(faults, alerts), *over])
-        self._health.may_have_paged -= {alert["labels"]["alertname"] for alert in over}
+        self._send([*health, *unsettled, *self._routing.dress(faults, alerts)])
         unsent = {key for key in are_open - pages.held.keys() if dict(key)["switch"] in doubted}
         self._restarts.posted(alerts, are_open - (unsent - self._restarts.were_open), uncleared, unconfirmed)
+        self._resolve_again(over)
         self._routing.store(are_open, alerts)
         if self._owed and len(uncleared) < MOST_CLEARED:
             self._owed.forget_unowed()
@@ -157,6 +165,13 @@ class AlertmanagerNotifier(PeerNotifier):
         if self._recall_more() or late:
             next_at = time.monotonic() + LOOK_S
         return alerts, min(next_at, self._health.pages_at, self._all_clears.next_at, self._health.lapse_moves_at)
+
+    def _resolve_again(self, over: list[Posted]) -> None:
+        """Repeats the ends of hopsight's own alerts, but in a cluster only at the first peer, which shares the others'
+        log. A later one would pass an end on after its wait, by when the same alert may have paged anew."""
+        if over and (is_first := self._is_lone or goes_first(self._status())) is not None:
+            self._send(over * is_first)
+            self._health.may_have_paged -= {alert["labels"]["alertname"] for alert in over}
 
     def _post_from_memory(self, held: list[Posted], peer_now: float, unless_read_since: bool = False) -> None:
         """Posts the pages that are due, confirmed or not. Their ends wait for the ledger. With `unless_read_since`, a

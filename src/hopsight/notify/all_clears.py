@@ -24,6 +24,16 @@ def peers_after(status: Any) -> int:
     return 0
 
 
+def goes_first(status: Any) -> bool | None:
+    """Whether this peer waits for no other, by its `/api/v2/status`; None while it is still finding the others."""
+    with suppress(LookupError, TypeError):  # it is in no cluster
+        cluster = status["cluster"]
+        return (
+            None if cluster["status"] == "settling" else all(it["name"] >= cluster["name"] for it in cluster["peers"])
+        )
+    return True
+
+
 def is_said_to_be_over(page: Posted) -> bool:
     return str(page["annotations"].get("summary", "")).startswith(OVER)
 
