@@ -84,6 +84,7 @@ class Findings:
         """The fault's lost runs are read at `least_rate`, if that is above its own rate."""
         self._graph, self._classes, self._fault = evidence.site.graph, [*evidence.site.probing.classes], fault
         self._flows, self._first_place = evidence.flows, int(evidence.places.first[fault["node"]])
+        self._known = evidence.known.faults
         self._whole = table_of(evidence, fault, now, least_rate)
         self._may_lack_losses = _may_lack_losses(evidence, fault)
         self.has_other_ports, self._lately = bool(len(self._whole.other_ports)), now - ACTIVE_S
@@ -176,10 +177,13 @@ class Findings:
         # A loss whose link no copy shows may be a dead switch's, further on. A fault here would take loopbacks too.
         if WIDE_MARGIN * arm[..., 1, :].sum() > arm.sum():
             losses = losses[losses["neighbour"] != NONE]
+        if self._fault["port"] != NONE:
+            return _loses(losses["events"].sum(), arm.sum(), RIVAL_ODDS)
+        # They may be a far end's: on each link to a proved fault, and on one more.
+        far_ends = np.where(losses["neighbour"] == NONE, NONE, self._graph.peer[losses["neighbour"]])
+        losses = losses[~are_among(far_ends, np.flatnonzero(self._known["rate"]))]
         by_neighbour = np.bincount(losses["neighbour"] + 1, losses["events"], 2)[1:]
-        # On one link, they may be the far end's.
-        events = losses["events"].sum() - by_neighbour.max() * (self._fault["port"] == NONE)
-        return _loses(events, arm.sum(), RIVAL_ODDS)
+        return _loses(losses["events"].sum() - by_neighbour.max(), arm.sum(), RIVAL_ODDS)
 
     def _link(self) -> Finding:
         """Compares the link with the others of its chip; or if it has none on that side, with the rest of the side and
