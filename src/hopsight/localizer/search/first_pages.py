@@ -15,9 +15,9 @@ def rates_for_pages(
 ) -> dict[int, float]:
     """Shares out at `most` so many among the suspects, by node.
 
-    One cause can make suspects of a whole pod. There, those that are losing share what two would get, and the others
-    what one would. If that is still too much, each first gets a thrifty rate, which is lower the more it loses."""
-    groups = {node: (area_of[node], trials[node].is_promising or trials[node].is_sure) for node in wanted}
+    One cause can make suspects of a whole pod. There, those that have lost marked probes share what two would get, and
+    the others what one would. If that is still too much, each first gets a thrifty rate, which falls with its loss."""
+    groups = {node: (area_of[node], trials[node].is_promising) for node in wanted}
     sizes = Counter(groups.values())
     shares = {node: (1 + trials[node].is_sure) * min((1 + it[1]) / sizes[it], 1) for node, it in groups.items()}
     rates = {node: min(wanted[node], NEW_PAGE_RATE * share) for node, share in shares.items()}

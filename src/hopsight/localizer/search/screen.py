@@ -49,6 +49,7 @@ MOST_LEADS = 16, 64  # chosen: routes that wait for a boost, in a roomy fabric a
 MOST_ODDS = 4  # chosen: times those that make a suspect
 STRONG_ODDS = 2.0  # chosen: about one more loss
 SURE_ODDS = 8.0  # measured: about two more again, which background seldom gives
+MANY_ODDS = 2.0  # derived: off a ToR's bar among many faults. With more, false suspects would take most of the probes
 MARKED_AFTER = 2  # chosen: losses of a route's boost, after which the route gets a marked one
 BUSY_MARKED_AFTER = 3  # derived: the same from busy probers, whose boosts are smaller
 AGAINST_CREDIT = 5  # derived: with so many of their losses counted, those do a faulty ToR no good on average
@@ -170,6 +171,7 @@ class Screen:
         """The way and cell of a node's worst test, if that still points to the promised loss, with the probes since its
         last loss taken off."""
         odds, way, cell, spread = self._worst_test(node)
+        spread += MANY_ODDS * (self.among_many and self.tables.is_tor[node])
         return (way, cell) if max(odds, spread) > self.tables.needed else None
 
     def _worst_test(self, node: int) -> tuple[float, int, int, float]:
@@ -187,7 +189,8 @@ class Screen:
     def is_strong(self, node: int) -> bool:
         """Whether the node is well past the bar, by losses all over the switch. Boosts take a fault there within a
         second. Background and full queues seldom do: a queue takes its probes from one port or a few."""
-        return bool(self._worst_test(node)[3] > self.tables.needed + STRONG_ODDS)
+        is_likely = self.among_many and self.tables.is_tor[node]
+        return bool(self._worst_test(node)[3] > self.tables.needed + (-MANY_ODDS if is_likely else STRONG_ODDS))
 
     def is_sure(self, node: int) -> bool:
         """Whether it is so far past the bar that its trial is all but certain to lose probes too."""
@@ -441,7 +444,7 @@ def _add(known, tables, rows, is_steady, priors, seconds, batch_s, now, among_ma
                                 )
                             share *= tier == LOUDER and is_noise
                             test["lost"] += share * most / (most + causes + suspected / ENOUGH)
-                        odds = max(test["odds"][tier], test["spread"] * (tier == LOUDER))
+                        odds = max(test["odds"][tier], test["spread"] * (tier == LOUDER) + MANY_ODDS * is_apart)
                         if odds - tables.needed < best - 1 and not is_apart:
                             continue
                         # A busy test has more chances to pass any threshold.

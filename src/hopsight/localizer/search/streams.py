@@ -29,6 +29,7 @@ from hopsight.localizer.search.screen import LOUDER
 from hopsight.localizer.search.traced import Flows, TracedFlows
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.localizer.search.trials import Trials
+from hopsight.localizer.search.turns import NEAR_PROOF
 from hopsight.localizer.tuning import (
     ACTIVE_S,
     BACKGROUND,
@@ -294,6 +295,8 @@ class Streams:
 
     def _most_rate(self, trial: Trial, now: float) -> float:
         budget = self._trials.budget
+        if self._trials.are_many and self._evidence.news[trial.node] > trial.weighed + 2 * NEAR_PROOF:
+            return WATCH_RATE / SEARCH_STEP  # it lacks only its turn to be weighed
         if trial.is_everyday:
             return budget.everyday_rate
         if trial.is_promising:
