@@ -129,6 +129,12 @@ def test_no_drain_of_a_switch_with_no_listed_host_is_safe(tmp_path):
     assert [check(scene, it).verdict for it in ("border*", "border1", "spine1")] == ["unknown", "unknown", "safe"]
 
 
+def test_the_drain_of_a_probers_leaf_with_no_listed_host_is_not_safe():
+    scene = Scene("two-probers-each-under-own-leaf.yaml")
+    assert (found := check(scene, "svc1")).verdict == "unknown" and "does not list the servers" in found.answer
+    assert check(scene, "svc1:spine1").verdict == check(Scene(), "border-0").verdict == "safe"
+
+
 def with_a_spare_that_is_off(folder: Path, switches: Switches) -> Scene:
     (scene := wired(folder, switches)).notice("unreachable", "spare")
     scene.reasons["spare"], scene.ages_s["spare"] = Reason.unreachable, np.inf

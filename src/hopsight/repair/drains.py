@@ -23,7 +23,7 @@ from hopsight.status.wording import counted, listed, percent
 from hopsight.topology.addresses import has_family
 from hopsight.topology.domains import domains_of
 from hopsight.topology.dual_stack import FAMILIES
-from hopsight.topology.tiers import Tiers, tiers_of
+from hopsight.topology.tiers import Tiers, tiers_of, tiers_over_servers
 
 MOST_RACKS, MOST_NAMES = 20, 200
 VERDICTS = "unsafe", "unknown", "safe"  # the worst first
@@ -285,6 +285,9 @@ class _Drain:
             return f"{listed(own)} has hosts on its own ports, which are not counted here"
         is_leaf = self._wiring.lists_no_servers.copy()  # a prober may hang from one
         is_leaf[self._tiers.upper] = False
+        for tiers in tiers_over_servers(self._wiring):  # a prober's switch may be a leaf, and not the way out
+            has_none_below = ~np.isin(np.arange(len(is_leaf)), tiers.upper) & ~tiers.is_top
+            is_leaf |= has_none_below & (self._fabric.level == 0) & ~self._wiring.has_hosts
         leaves = {self._fabric.names[switch] for switch in np.flatnonzero(self._wiring.is_dead_end | is_leaf).tolist()}
         if own := [place.switch for place in self._asked if not place.peer and place.switch in leaves]:
             return f"the topology does not list the servers or routers behind {listed(own)}, so it may cut them off"
