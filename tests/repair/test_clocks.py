@@ -32,7 +32,7 @@ def test_nothing_is_clear_that_was_recorded_by_a_clock_which_few_others_share(sc
     picture, store = scene.picture, Store()
     tracker = SimpleNamespace(fabric=scene.fabric, alerts=scene.alerts, picture=lambda: picture)
     node = keeper.RepairKeeper(
-        SimpleNamespace(probing=Probing(), repair=Repair()),
+        SimpleNamespace(apis={}, probing=Probing(), repair=Repair()),
         SimpleNamespace(etcd=None, known_works=KnownWorks()),
         tracker,
         "api-1",
@@ -55,7 +55,7 @@ def test_an_outages_alert_keeps_its_time_though_the_node_sees_again_before_the_f
 
     tracker = SimpleNamespace(fabric=scene.fabric, alerts=scene.alerts, picture=lambda: scene.picture)
     config, ledger = (
-        SimpleNamespace(probing=Probing(), repair=Repair()),
+        SimpleNamespace(apis={}, probing=Probing(), repair=Repair()),
         SimpleNamespace(etcd=None, known_works=KnownWorks()),
     )
     node = keeper.RepairKeeper(config, ledger, tracker, "api-1", all_alerts=lambda: scene.alerts)
