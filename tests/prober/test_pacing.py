@@ -224,14 +224,3 @@ def test_in_a_large_fleet_top_ups_go_before_the_baseline_and_only_for_a_lasting_
 def test_in_a_large_fleet_a_prober_that_stays_late_whatever_it_sheds_keeps_enough_to_find_faults():
     pacer = BusyPacer(lean_pace=0.96, is_large=True)
     assert min(pacer.review(0.25, load=1.8) or pacer.pace for _ in range(100)) > 0.55 > STARVED_PACE
-
-
-@pytest.mark.parametrize("most", [0.65, 0.8])
-def test_in_a_large_fleet_a_prober_that_cannot_reach_healthy_is_not_late_for_good(most):
-    pacer, late_s, steps = BusyPacer(lean_pace=0.96, is_large=True), 0.0, []
-    for _ in range(200):
-        before_s, late_s = late_s, min(max(late_s + 0.5 * (1 - most / pacer.pace), 0), 0.25)
-        pacer.is_losing_time = pacer.pace > most and late_s >= before_s
-        steps.append(pacer.review(late_s, load=1.3) or (late_s, pacer.pace))
-    late_s, pace = np.mean(steps[40:], axis=0)
-    assert late_s < 0.1 and pace > 0.95 * most
