@@ -91,3 +91,7 @@ In the real run with no marked boosts, the slowest tenth waited 8.5 s between th
 4. Let the unmarked counts give the severity. A page at 0.1% now needs about 17 marked losses, where the place needs three to six. That would also mend most of [FLEET1](bugs/FLEET1.md), and perhaps [O5](bugs/O5.md).
 
 Steps 3 and 4 are untried. Skipping the experiments leaves alerts vague for longer, which the checks count, so step 2 must defer them and not drop them.
+
+## The question for separate machines
+
+An eighth has one cell, one prober and no other faults. At 12,000 switches on 16 machines, with six cells of pods in a storm at once, is every one of `roomy-rollout`'s 1,100 faults paged, how many in 10 s, and do the alerts resolve in time? One machine of 32 cores cannot hold that drill.
