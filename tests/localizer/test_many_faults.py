@@ -91,8 +91,8 @@ def test_most_passes_leave_out_a_followed_fault_but_never_a_suspect() -> None:
     assert all(takes_turn(followed, False, 4 + now) for now in moments)
 
 
-def test_open_alerts_count_as_many_faults_only_in_a_crowded_fleet(new_bench) -> None:
-    for shape, are_many in ((FLEET, True), ({"pods": 4, "tors_per_pod": 20}, False)):
+def test_open_alerts_count_as_many_faults_in_a_fleet_of_any_size(new_bench) -> None:
+    for shape in (FLEET, {"pods": 4, "tors_per_pod": 20}):
         bench = new_bench(searching=True, **shape)
         for node in range(bench.site.fabric.first_tor, bench.site.fabric.first_tor + MANY_FAULTS + 1):
             fault = Followed(changed(new_fault(node), rate=0.001), Aim(DOWN, 0))
@@ -100,7 +100,7 @@ def test_open_alerts_count_as_many_faults_only_in_a_crowded_fleet(new_bench) -> 
                 Trial(node, Stage.followed, fault.aim, bench.now, faults=[fault]), bench.now
             )
         bench.watch.trials.advance(bench.now, False)
-        assert bench.watch.trials.are_many == are_many
+        assert bench.watch.trials.are_many
 
 
 def test_marked_boosts_of_routes_keep_to_an_allowance(new_bench) -> None:

@@ -33,7 +33,6 @@ class Budget(NamedTuple):
     everyday_probes: float  # and in all. After so many, a fault beside its full queue would have shown
     bystander_loss: float  # the most that the screen puts on a switch above the racks that is merely suspected
     boost_rate: float  # for the marked boosts of routes
-    many_faults: float  # with more that are open or about to page, each gets only what it needs
 
     @classmethod
     def of(cls, site: Site) -> "Budget":
@@ -52,7 +51,6 @@ class Budget(NamedTuple):
             everyday_probes=slack * EVERYDAY_PROBES,
             bystander_loss=slack * sought_under(site.promise.loss)[0] / WIDE_MARGIN,
             boost_rate=slack * site.rates.marked / 2,
-            many_faults=slack * MANY_FAULTS,
         )
 
 

@@ -33,16 +33,16 @@ LEAST_RIVAL_SHARE = 0.25  # chosen: a far rival that could have had fewer of a s
 
 
 def samples_near(
-    known: Known, node: int, log: PlacedLog, first_row: int, overrun_at: np.ndarray
+    known: Known, node: int, log: PlacedLog, first_row: int, overrun_at: np.ndarray, are_many: bool = False
 ) -> Iterator[np.ndarray]:
     """Samples of the losses that bear on this switch, from that row on. Each has at most ENOUGH losses of each kind
     from each switch, which then stand for several.
 
     Where mirrors miss copies, every loss in the fabric may be anybody's. A small sample then comes first, which is
     enough to see that they are others'. It is too lumpy to rule those out, so a proof must rest on the last.
-    `overrun_at` is when each node's policer of IP-in-IP last was.
+    `overrun_at` is when each node's policer of IP-in-IP last was. Where faults `are_many`, any fleet counts as crowded.
     """
-    crowding, logged, places = crowding_of(len(known.faults)), log.since(first_row), known.places
+    crowding, logged, places = max(crowding_of(len(known.faults)), float(are_many)), log.since(first_row), known.places
     rivals = _rival_places(places, node, logged, log.find([places.first[node]], first_row), crowding)
     picked, kinds, is_beside = _pick(known, node, logged, log.find(rivals, first_row), overrun_at, crowding)
     # In a large fleet dozens of switches bear on one, and a few losses of each kind must do for those.

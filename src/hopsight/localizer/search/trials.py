@@ -10,6 +10,7 @@ import numpy as np
 from hopsight.base.records import Wait
 from hopsight.cluster.messages import LARGE, PINNED
 from hopsight.localizer.bounds.healthy import LossBounds
+from hopsight.localizer.budget import MANY_FAULTS
 from hopsight.localizer.evidence.evidence import Evidence
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.members import has_bundle
@@ -62,6 +63,7 @@ from hopsight.localizer.tuning import (
     LEAST_EVENTS,
     LOUD,
     PRECISE_ODDS,
+    QUIET_RATE,
     QUIET_S,
     QUIET_SHARE,
     RECENT_S,
@@ -107,7 +109,7 @@ class Trials(dict[int, Trial]):
         self.in_turn = InTurn()
         self.sighted = Sighted(evidence)
         self.following = Following(evidence, screen, weakref.proxy(self))  # a cycle would outlive a pause
-        self.are_many = False  # the faults that are open or about to page: see `Budget.many_faults`
+        self.are_many = False  # the faults that are open or about to page: each then gets only what it needs
         self._waiting = 0  # strong suspects that found no place
         self.changes = 0  # of what is known
         self.opens_weak = True  # a standby leaves those suspects, and quiet ones, to the owner
@@ -122,7 +124,7 @@ class Trials(dict[int, Trial]):
         self._work_left, self._passed_at = min(self._work_left + WORK_SHARE * (now - self._passed_at), PASS_WORK), now
         if self.sighted.review(now):
             self._follow_sightings(now)
-        crowding, by_news = self.budget.crowding, self._evidence.news
+        crowding, by_news = max(self.budget.crowding, self.are_many), self._evidence.news
         order = sorted(self.values(), key=lambda trial: -by_news[trial.node])
         if self._was_late:
             blamed = {trial.rival for trial in order if trial.is_promising and trial.wait is Wait.rival}
@@ -131,9 +133,7 @@ class Trials(dict[int, Trial]):
             order.sort(key=lambda trial: not is_lapsing(trial, by_news[trial.node], now))
             order.sort(key=lambda trial: not trial.may_page and now - trial.weighed_at < crowding * ACTIVE_S)
         self._is_short, self._was_late = self._was_late, False
-        faults = sum(trial.fault is not None or trial.may_page for trial in order) + self._waiting
-        self.are_many = faults > self.budget.many_faults
-        self._screen.among_many = self.are_many
+        self.are_many = self._screen.among_many = self._count_faults() > MANY_FAULTS
         is_short_of_cpu = self.is_overloaded(now) or self.is_starved(now) or self.are_many
         for _, trial in self.in_turn(order, now):
             if self.get(trial.node) is not trial or not takes_turn(trial, self.are_many, now):
@@ -172,6 +172,13 @@ class Trials(dict[int, Trial]):
                 self.drop_bystanders(NONE)
         self._open_new(now)
 
+    def _count_faults(self) -> int:
+        """Those that are open or about to page. A roomy fleet has the probes to see first which suspects are losing."""
+        if self.budget.crowding:
+            return sum(trial.fault is not None or trial.may_page for trial in self.values()) + self._waiting
+        is_losing = self._evidence.news >= LEAST_EVENTS
+        return sum(bool(it.fault is not None or (it.may_page and is_losing[node])) for node, it in self.items())
+
     def _follow_sightings(self, now: float) -> None:
         for node in {*self, *self.sighted}:
             aim = self.sighted.aim_of(node) if self.may_try[node] else None
@@ -200,9 +207,16 @@ class Trials(dict[int, Trial]):
         """Whether the baseline is being shed. Each marked probe then takes the place of many that notice new faults."""
         return self._evidence.baselines.is_shed(now)
 
+    def seeming_loss(self, trial: Trial) -> float:
+        """The share that a suspect seems to lose: by its lead, or until that is promising, by the screen."""
+        if trial.lead is not None and trial.is_promising:
+            return float(trial.lead["rate"])
+        return float(self._screen.tables.suspicions[trial.node, LOUDER]["loss"])
+
     def leisure_rate(self, now: float) -> float:
         """The marked probes for each need that is in no hurry."""
-        for_fleet = self.budget.quiet_rate / SEARCH_STEP ** self.is_starved(now)
+        quiet_rate = min(self.budget.quiet_rate, QUIET_RATE / SEARCH_STEP) if self.are_many else self.budget.quiet_rate
+        for_fleet = quiet_rate / SEARCH_STEP ** self.is_starved(now)
         return max(for_fleet * self._site.scope.share, 2 * WATCH_RATE)
 
     def count_afresh(self, trial: Trial, now: float) -> None:
@@ -356,7 +370,7 @@ class Trials(dict[int, Trial]):
         work -= PER_WEIGHING + PER_LOGGED * len(evidence.log.since(trial.first_row))
         self.following.review_work(trial)
         overrun_at = evidence.policers.dropping_at[LOOPBACKS]
-        for rows in samples_near(evidence.known, node, evidence.log, trial.first_row, overrun_at):
+        for rows in samples_near(evidence.known, node, evidence.log, trial.first_row, overrun_at, self.are_many):
             rows = self.following.rows_to_weigh(trial, rows)
             weighing = weigh_as_dead(evidence, node, rows, work) or weigh_as_worse_leaf(evidence, node, rows, work)
             if trial.fault is None:
@@ -496,8 +510,8 @@ class Trials(dict[int, Trial]):
         self._screen.forget_loopbacks(np.setdiff1d(area, losing))
 
     def drop_bystanders(self, node: int) -> None:
-        # A roomy fleet can afford to suspect them all anew.
-        among = sharing_paths(self._evidence, self.area_of, node if self.budget.crowding else NONE, self.are_many)
+        is_crowded = self.budget.crowding or self.are_many  # or else it can afford to suspect them all anew
+        among = sharing_paths(self._evidence, self.area_of, node if is_crowded else NONE, self.are_many)
         for other in self._screen.forget_loud(node, among).tolist():
             self._cleared_at[other] = -math.inf
             if other in self and self[other].stage in (Stage.lingering, Stage.quiet) and not self[other].is_promising:
