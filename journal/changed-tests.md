@@ -629,7 +629,7 @@ Two stay as they were. `downtime.at` is true, since nothing probes a fabric whos
 
 ## Tests that changed with the last fixes of paging and drains
 
-None has had a second reader.
+A second reader, who wrote none of them, found each as strict.
 
 | what | why |
 | --- | --- |
