@@ -1,6 +1,7 @@
 """When very many switches of a large fleet fail at once, none keeps another from its page."""
 
 from dataclasses import replace
+from itertools import count
 
 import numpy as np
 import pytest
@@ -68,7 +69,7 @@ def test_a_quiet_fault_is_a_strong_suspect_though_a_hundred_racks_lose_more(new_
 def test_a_hundred_suspects_get_more_than_the_usual_allowance(new_bench) -> None:
     bench = new_bench(searching=True, **FLEET)
     site = replace(bench.site, rates=replace(bench.site.rates, marked=48_000, most_marked=384_000))
-    bench.watch.dispatcher._site = site
+    bench.watch.dispatcher._site = bench.watch.trials._site = site
     tors = [f"tor-{pod}-{tor}" for pod in range(25) for tor in range(4)]
     for tor in tors:
         suspect(bench, tor).is_strong = True
@@ -112,3 +113,28 @@ def test_marked_boosts_of_routes_keep_to_an_allowance(new_bench) -> None:
         boosts = bench.watch.dispatcher.boosts(bench.now)
         marked += int(boosts["runs"] @ boosts["run"])
     assert bench.site.rates.marked < marked < 3 * bench.site.rates.marked
+
+
+@pytest.mark.parametrize(("switch", "counts"), [("leaf-3-0", 2), ("tor-3-3", 1)])
+def test_among_many_only_a_tors_own_fault_is_taken_from_its_first_count(new_bench, monkeypatch, switch, counts) -> None:
+    bench, began = new_bench(searching=True), set()
+    monkeypatch.setattr(bench.watch.trials, "_count_faults", lambda: MANY_FAULTS + 1)
+    bench.drop(switch, 0.005, ahead="host" if switch.startswith("tor") else "tor-*")
+    trial = suspect(bench, switch)
+    for _ in bench.rounds(8):
+        if trial.fault is None:
+            began.add(trial.began_at)
+            bench.send(bench.to_hosts("tor-3-*"), 400)
+            bench.send(bench.loopbacks("tor-3-*"), 400)
+    assert trial.fault is not None and len(began) == counts
+
+
+def test_weighing_stops_by_the_clock_and_goes_on_in_the_next_pass(new_bench) -> None:
+    bench = new_bench(searching=True)
+    trials = [suspect(bench, f"tor-{pod}-0") for pod in range(4)]
+    bench.drop("tor-*-0", 0.01, ahead="host")
+    bench.send(bench.to_hosts("tor-*-0"), 400)
+    bench.watch.trials.stopwatch = count(step=0.15).__next__  # so slow a core has time for one weighing in a pass
+    for passes in range(1, 4):
+        bench.watch.trials.advance(bench.now + passes / 100, False)
+        assert sum(trial.weighed > 0 for trial in trials) == passes

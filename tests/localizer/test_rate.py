@@ -6,10 +6,11 @@ import pytest
 from hopsight.base.records import Loss, Part
 from hopsight.localizer.alerts.events import Events
 from hopsight.localizer.evidence.known import new_fault
+from hopsight.localizer.inference.experiment.counting import COUNTS, ENTRY, EVENTS, UNSURE
 from hopsight.localizer.inference.experiment.findings import Findings
-from hopsight.localizer.inference.experiment.rate import _without_milder
+from hopsight.localizer.inference.experiment.rate import _to_measure, _without_milder
 from hopsight.localizer.search.trial import Aim, Stage, Trial
-from hopsight.topology.graph import DOWN
+from hopsight.topology.graph import DOWN, WAYS
 
 LEAF, SPINE = "leaf-3-0", "spine-0-0"
 
@@ -247,3 +248,10 @@ def test_what_a_racks_hosts_drop_does_not_raise_its_tors_rate_for_lack_of_egress
     bench.drop("host", 0.2, behind=tor)
     bench.probe(bench.to_hosts(tor), 3)
     assert read(bench, tor, 0.0003).estimate == pytest.approx(0.0003, rel=0.6)
+
+
+@pytest.mark.parametrize(("unsure", "counted"), [(2, 3), (12, 0)])
+def test_no_rate_is_read_from_the_few_eaten_probes_whose_hosts_were_prompt(unsure: int, counted: int) -> None:
+    counts = np.zeros((COUNTS, 1, WAYS, 1, 2, 2))
+    counts[[EVENTS, UNSURE], 0, DOWN, 0, 0, 0] = 3, unsure
+    assert _to_measure(counts, np.zeros(0, ENTRY), np.ones((WAYS, 1, 2, 2), bool), True)[1] == counted

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from hopsight.plan.rates import lean_pace
 from hopsight.plan.rounds import BOOST, RACKS, join
 from hopsight.prober.boosts import crossings_of
 from hopsight.prober.caps import FOLLOW_UP_S
@@ -10,12 +11,12 @@ from hopsight.prober.tuning import HEAD_START_DROPS
 from tests.prober.test_followup import lost_to, orders_for, planner_for
 
 
-def head_starts(site, planner, losses: int, start: float = 10.0) -> np.ndarray:
+def head_starts(site, planner, losses: int, start: float = 10.0, pace: float = 1.0) -> np.ndarray:
     """What is sent marked to a rack that loses one probe in each round, so many times."""
     sent = []
     for number, now in enumerate(np.arange(start, start + 3, 2 * FOLLOW_UP_S).tolist()):
         planner.note_lost(lost_to(*[number % 3] * (number < losses)))
-        sent.append(planner.segments(now, 1.0))
+        sent.append(planner.segments(now, pace))
     rows = join(sent)
     return rows[(rows["purpose"] == BOOST) & (rows["marked"] > 0)]
 
@@ -37,6 +38,10 @@ def test_a_rack_that_keeps_losing_gets_one_head_start(large) -> None:
 
 def test_a_few_losses_earn_none(large) -> None:
     assert not len(head_starts(large, planner_for(large), 4))
+
+
+def test_a_prober_that_sheds_sends_none(large) -> None:
+    assert not len(head_starts(large, planner_for(large), 8, pace=0.95 * lean_pace(large.rates)))
 
 
 def test_a_small_fleet_sends_none(site) -> None:

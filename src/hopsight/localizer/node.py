@@ -202,7 +202,7 @@ class LocalizerNode:
         ]
         own = site_of(site, cell.number, seat.version.folding)
         decider: Localizer = self._new_decider(own, peers, *ledger_clients, self.counters, seat.owns, cell.tenure.renew)
-        seat.is_learning, decider.may_lead = bool(cell.seated), not cell.seated
+        seat.is_learning, decider.may_lead, decider.stopwatch = bool(cell.seated), not cell.seated, self._stopwatch
         seat.is_hurried = any(last_seat.drift.held for last_seat, _ in cell.seated)
         cell.seated.append((seat, decider))
 

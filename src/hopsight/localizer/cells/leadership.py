@@ -22,6 +22,7 @@ class Leadership:
         self.active_since = math.inf  # when it last began to gather evidence
         self._stalled_at = self._told_at = self._reported_at = self._cut_off_at = self._yields_until = -math.inf
         self._reached_all_at = self._defers_until = -math.inf
+        self._at_work_at, self._said = -math.inf, messages.Watching(0, 0)
         self._others: dict[str, tuple[messages.Watching, float]] = {}  # each other localizer's last word, and when
 
     def hear(self, sender: str, message: tuple, now: float) -> None:
@@ -32,10 +33,25 @@ class Leadership:
                 self._others[sender] = message, now
 
     def note_tick(self, gap_s: float, now: float) -> None:
-        if gap_s > STALL_S:
+        if gap_s > CUT_OFF_S or now - self._at_work_at > STALL_S:
             self._stalled_at = now
+        self._at_work_at = now
         if now - max(self._reported_at, self.active_since) > CUT_OFF_S:
             self._cut_off_at = now
+
+    def note_work(self, at: float) -> None:
+        """Tells the other holders between the steps of a long pass that this one has not stalled. Under many faults
+        their passes would be as long, and a new owner must prove each fault anew."""
+        self._stalled_at = at if at - self._at_work_at > STALL_S else self._stalled_at
+        self._at_work_at = at
+        self._tell_others(at)
+
+    def _tell_others(self, now: float) -> None:
+        if now >= self._told_at + ORDERS_S / 2:
+            self._told_at = now
+            for name in self._peers.holders():
+                if name != self._peers.name:
+                    self._peers.send(LOCALIZER, name, self._said)
 
     def is_warm(self, now: float) -> bool:
         """Whether this localizer has a full window of evidence."""
@@ -53,10 +69,8 @@ class Leadership:
         fitness += now - self._stalled_at > ACTIVE_S
         others = {name: rank for rank, name in enumerate(self._peers.holders())}
         own = others.pop(self._peers.name)
-        if now >= self._told_at + ORDERS_S / 2:
-            self._told_at = now
-            for name in others:
-                self._peers.send(LOCALIZER, name, messages.Watching(fitness, reaches))
+        self._said = messages.Watching(fitness, reaches)
+        self._tell_others(now)
         heard = {name: theirs.fitness for name, (theirs, at) in self._others.items() if now - at <= STALL_S}
         has_listened = now - max(self.active_since, self._stalled_at) > STALL_S
         # A newcomer would tell the other cells that its own has no fault.

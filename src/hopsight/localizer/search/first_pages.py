@@ -8,10 +8,15 @@ from hopsight.localizer.tuning import FULL_RATE, WATCH_RATE
 
 NEW_PAGE_RATE = 1.5 * FULL_RATE  # measured: for a trial that is likely to page; twice this if it is all but sure to
 THRIFTY_LOSSES = 12  # measured: a second, while probes are short. Faster ones would mostly come after the proof
+SPARE_MARGIN = 2  # chosen: times the thrifty rates, at most, among many faults
 
 
 def rates_for_pages(
-    wanted: Mapping[int, float], trials: Mapping[int, Trial], area_of: Sequence[int], most: float
+    wanted: Mapping[int, float],
+    trials: Mapping[int, Trial],
+    area_of: Sequence[int],
+    most: float,
+    are_many: bool = False,
 ) -> dict[int, float]:
     """Shares out at `most` so many among the suspects, by node.
 
@@ -21,7 +26,10 @@ def rates_for_pages(
     sizes = Counter(groups.values())
     shares = {node: (1 + trials[node].is_sure) * min((1 + it[1]) / sizes[it], 1) for node, it in groups.items()}
     rates = {node: min(wanted[node], NEW_PAGE_RATE * share) for node, share in shares.items()}
-    if (total := sum(rates.values())) <= most:
+    total = sum(rates.values())
+    if are_many:  # what is spared then leaves the machines time to weigh
+        most = min(most, SPARE_MARGIN * sum(min(rate, _thrifty_rate(trials[node])) for node, rate in rates.items()))
+    if total <= most:
         return rates
     thrifty = {node: min(rate, _thrifty_rate(trials[node])) for node, rate in rates.items()}
     if (least := sum(thrifty.values())) > most:

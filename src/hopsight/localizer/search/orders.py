@@ -111,7 +111,7 @@ class Dispatcher:
             self._rows += self._segments(stream, rate := min(rate, self._left / SEARCH_STEP))
             self._left -= rate
         overdue, link_tests = streams.of_overdue(now), streams.of_links() + streams.of_side_links(now)
-        first_rows = self._give_reserve(urgent, by_stage[Stage.followed], link_tests, fade)
+        first_rows = self._give_reserve(urgent, by_stage[Stage.followed], link_tests, fade, now)
         self._give(overdue, 1 - STEADY_SHARE, self._left / SEARCH_STEP)
         self._give(link_tests, STEADY_SHARE, self._left / SEARCH_STEP)
         self._give(by_stage[Stage.followed], STEADY_SHARE, self._left / SEARCH_STEP)
@@ -194,7 +194,7 @@ class Dispatcher:
         return bool(is_policed and trial.lead["mode"] == EATEN)
 
     def _give_reserve(
-        self, urgent: dict[int, list[Stream]], followed: list[Stream], link_tests: list[Stream], fade: float
+        self, urgent: dict[int, list[Stream]], followed: list[Stream], link_tests: list[Stream], fade: float, now: float
     ) -> int:
         """The more crowded the fleet, the more of what new pages and open alerts need is set aside for them. Those
         lists are left with the rest, which they share with all other needs. Returns how many rows are for new pages."""
@@ -203,13 +203,11 @@ class Dispatcher:
             new_pages[node], urgent[node] = _scaled(urgent[node], share), _scaled(urgent[node], 1 - share)
             if not urgent[node]:
                 del urgent[node]
-        open_alerts, most = _scaled(followed, share), site.rates.most_marked
+        open_alerts, most = _scaled(followed, share), (in_all := self._trials.most_marked(now))
         most -= min(sum(stream.rate for stream in open_alerts), OPEN_ALERTS_SHARE * (most - site.rates.marked))
         most = min(max(MOST_NEW_PAGES * NEW_PAGE_RATE, most - site.rates.marked / 2), most)
         new_pages = {node: streams for node, streams in new_pages.items() if streams}
-        left = (
-            site.rates.most_marked - site.rates.marked / 2 - self._give_to_new_pages(new_pages, most, link_tests, fade)
-        )
+        left = in_all - site.rates.marked / 2 - self._give_to_new_pages(new_pages, most, link_tests, fade)
         first_rows = len(self._rows)
         self._give(open_alerts, STEADY_SHARE, max(left, site.rates.marked / 2))  # or they would resolve late
         followed[:], half = _scaled(followed, 1 - share), site.rates.marked / 2
@@ -224,7 +222,7 @@ class Dispatcher:
         leave room for the tests of their own links, without which their lost loopbacks may have died on a shut link."""
         trials, before = self._trials, self._left
         asked = {node: sum(stream.rate for stream in streams) for node, streams in wanted.items()}
-        rates = rates_for_pages(asked, trials, trials.area_of, most)
+        rates = rates_for_pages(asked, trials, trials.area_of, most, trials.are_many)
         later = [stream for streams in wanted.values() for stream in streams]
         for node, streams in wanted.items():
             later = later[len(streams) :]

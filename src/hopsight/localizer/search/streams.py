@@ -178,6 +178,7 @@ class Streams:
             streams += self.through(trial.node, Aim(BOUNCE, aim.cell | PINNED | LARGE), rate, run)
         # Among many faults, the other trials' probes are its controls, and its page comes before its details.
         is_plain = self._trials.are_many and trial.may_page and trial.wait in (Wait.losses, Wait.severity)
+        is_plain &= self._is_tor(trial.node) and aim.port == NONE and not trial.was_counted_again
         if not is_plain and (trial.stage is not Stage.quiet or not trial.is_promising):  # does it spare other probes?
             cell = self._random.randrange(self._site.classes) * SORTS + (not is_large)
             if trial.is_promising and lead is not None and lead["traffic"] == cell // SORTS:
@@ -301,6 +302,8 @@ class Streams:
             return ENOUGH / 2 / loss  # each loss is in every neighbour's weighing too
         if trial.is_everyday:
             return budget.everyday_rate
+        if trial.is_sure and trial.lead is not None and trial.lead["events"] > 0.5 and trial.lead["pattern"] == OUTAGE:
+            return FULL_RATE / 2  # these meet every outage, and more short runs would only make the prober late
         if trial.is_promising:
             return 2 * WATCH_RATE if self._awaits_twins(trial) else np.inf
         if self._site.graph.level[trial.node] <= 0:
@@ -324,7 +327,7 @@ class Streams:
         """Streams enough to resolve the alert in time, and to see the fault about once a second."""
         fault, is_losing = followed.fault, followed.is_going_on if followed.is_apart else trial.is_active(now)
         rate = OVER_ODDS / (self._trials.following.sought_of(fault) - 2 * BACKGROUND) / QUIET_S
-        rate *= 1 / 2 if followed.clean > OVER_ODDS else 1 if is_losing else 2
+        rate *= 1 / 2 if followed.clean > OVER_ODDS else 1 if is_losing or self._trials.are_many else 2
         # A localizer that takes over must gather its own odds, and may itself be gone in a few seconds.
         rate *= SEARCH_STEP if followed.clean < OVER_ODDS and followed.spell.seconds > QUIET_S - ACTIVE_S else 1
         if is_losing and self._trials.are_many:

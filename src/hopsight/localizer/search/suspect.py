@@ -62,6 +62,7 @@ class Suspect:
     is_sure: bool = False  # and so far that a crowded fleet sends it all that a proof needs, at once
     sighted: Aim | None = None  # where the shadows show a loss at its switch that may be due a page
     was_recounted: bool = False  # it has seemed clear once, against the signs
+    was_counted_again: bool = False  # after a first proof among many faults
     aimed_until: float = -math.inf  # its aim is not the screen's to change
     surest: tuple[int, float] = (NONE, 0.0)  # a lead's place, and the most that it has surely lost: see `has_fallen`
     # Since its counts began

@@ -3,7 +3,7 @@
 import math
 import weakref
 from collections import Counter
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 
 import numpy as np
 
@@ -78,6 +78,7 @@ from hopsight.topology.graph import BOUNCE, DOWN, LOWER, NONE, UPPER, WAYS, port
 from hopsight.topology.side_links import all_ports_of
 
 BEHIND_S = 0.25  # derived: a localizer that keeps up makes its passes closer together than this, if in charge
+LONGEST_WEIGHING_S = 0.2  # derived: in one pass, by the clock; a slow or shared core takes that long over PASS_WORK
 MOST_IN_AREA = 6  # chosen: strong suspects of one pod and level that are tried at once
 QUIET_TRIAL_RATE = FULL_RATE / 3  # derived: at least, for a suspicion of quiet loss; that settles one in about 4 s
 BURST_EXCESS = 12  # measured: the screen's odds beyond its bar; a boost that meets an outage gives 16 to 26
@@ -111,6 +112,7 @@ class Trials(dict[int, Trial]):
         self.following = Following(evidence, screen, weakref.proxy(self))  # a cycle would outlive a pause
         self.are_many = False  # the faults that are open or about to page: each then gets only what it needs
         self._waiting = 0  # strong suspects that found no place
+        self.stopwatch: Callable[[], float] = float
         self.changes = 0  # of what is known
         self.opens_weak = True  # a standby leaves those suspects, and quiet ones, to the owner
         self.least_rest_s = 0.0  # between two weighings of a few losses. A large fleet's standby has one
@@ -135,6 +137,7 @@ class Trials(dict[int, Trial]):
         self._is_short, self._was_late = self._was_late, False
         self.are_many = self._screen.among_many = self._count_faults() > MANY_FAULTS
         is_short_of_cpu = self.is_overloaded(now) or self.is_starved(now) or self.are_many
+        ends_at = self.stopwatch() + LONGEST_WEIGHING_S
         for _, trial in self.in_turn(order, now):
             if self.get(trial.node) is not trial or not takes_turn(trial, self.are_many, now):
                 continue
@@ -155,7 +158,7 @@ class Trials(dict[int, Trial]):
                 self.following.count_while_resting(trial, now)
                 continue  # nor is it cleared, by probes whose losses have not been weighed
             if is_due and is_rested and is_due_weighing(trial, news, crowding, now):
-                if self._work_left <= 0:
+                if self._work_left <= 0 or self.stopwatch() > ends_at:
                     self._was_late = True
                     continue
                 self._weigh(trial, now, work := allowance())
@@ -206,6 +209,11 @@ class Trials(dict[int, Trial]):
     def is_starved(self, now: float) -> bool:
         """Whether the baseline is being shed. Each marked probe then takes the place of many that notice new faults."""
         return self._evidence.baselines.is_shed(now)
+
+    def most_marked(self, now: float) -> float:
+        """The marked probes a second that it may order. While the probers shed, the machines have no CPU to spare."""
+        rates = self._site.rates
+        return max(rates.most_marked / (1 + self.is_starved(now)), rates.marked)
 
     def seeming_loss(self, trial: Trial) -> float:
         """The share that a suspect seems to lose: by its lead, or until that is promising, by the screen."""
@@ -301,7 +309,7 @@ class Trials(dict[int, Trial]):
     def _open_louder(self, now: float) -> None:
         """Opens trials while there are places: some for strong suspects, some for weak. Promising ones need none."""
         rates, is_starved = self._site.rates, self.is_starved(now)
-        marked = rates.most_marked if self.are_many else rates.marked
+        marked = self.most_marked(now) if self.are_many else rates.marked
         unsure = [trial for trial in self.values() if trial.stage is Stage.suspect and not trial.is_promising]
         strong = Counter(self._layer_of[trial.node] for trial in unsure if trial.is_strong)
         reopened = sum(trial.stage is Stage.proved and not trial.may_page for trial in self.values())
@@ -432,7 +440,18 @@ class Trials(dict[int, Trial]):
         self._note_suspected(trial, weighing.fault["rate"] * (trial.fault is None and trial.stage is not Stage.quiet))
         if isinstance(verdict := check(evidence, weighing, now), Proof):
             verdict = Wait.link if may_be_links else with_rack_loss(evidence, self._bounds, trial, weighing, verdict)
+        if isinstance(verdict, Proof) and self._needs_second_count(trial, verdict):
+            self.count_afresh(trial, now)
+            trial.lead, trial.wait, trial.was_counted_again = lead, Wait.rival, True
+            return
         self.following.take_verdict(trial, weighing, verdict, rows, work, now)
+
+    def _needs_second_count(self, trial: Trial, proof: Proof) -> bool:
+        """Whether a first proof must be made again, with controls. Among many faults it may rest on a long count in
+        which few probes went by its rivals, and a link or a switch above the racks then fits a neighbour's fault that
+        nobody has proved yet."""
+        is_tors_own = self._screen.tables.is_tor[trial.node] and proof.fault["port"] == NONE
+        return self.are_many and trial.fault is None and not (trial.was_counted_again or is_tors_own)
 
     def _shows_policer(self, weighing: Weighing) -> bool:
         """Whether a policer of IP-in-IP explains the losses best. One takes loopbacks whichever port they are to leave

@@ -10,7 +10,7 @@ from hopsight.base.jit import inner, kernel
 from hopsight.base.records import Arm, Loss
 from hopsight.cluster.messages import SORTS
 from hopsight.localizer.evidence.known import are_hit, new_fault
-from hopsight.localizer.evidence.losses import take
+from hopsight.localizer.evidence.losses import EATEN, take
 from hopsight.localizer.evidence.places import BY_CHIP, BY_SIDE, BY_WAY, SIDE, WAY, side_at
 from hopsight.localizer.inference.experiment.counting import (
     CLASS,
@@ -34,6 +34,7 @@ from hopsight.localizer.tuning import (
     CLEAR_ODDS,
     LARGE_SHARE,
     LEAST_EVENTS,
+    LOUD,
     RECENT_S,
     RIVAL_ODDS,
     SMALL_SHARE,
@@ -65,7 +66,8 @@ def rate_of(table: Table, first_place: int, classes: list[str]) -> Rate | None:
     """The fault's rate, or None if the table is too thin or cannot be trusted. `first_place` is its switch's."""
     counts = np.ascontiguousarray(table.counts[:, :, HERE])
     losses = take(table.losses, table.losses["cell"][:, PLACE] == HERE)
-    is_taken, events = _to_measure(counts, losses, _supposed(table, first_place))
+    is_quietly_eaten = bool(table.fault["mode"] == EATEN and table.fault["rate"] < LOUD)
+    is_taken, events = _to_measure(counts, losses, _supposed(table, first_place), is_quietly_eaten)
     if events < LEAST_EVENTS - 1.5:
         return None
     lost, probed = (
@@ -109,7 +111,7 @@ def warm_up() -> None:
 
 
 @kernel
-def _to_measure(counts, losses, supposed):
+def _to_measure(counts, losses, supposed, is_quietly_eaten):
     """The kinds of probe whose losses give the rate, and their events. Those are the `supposed` ones, unless only the
     routed probes or only the loopbacks can be trusted."""
     is_taken, is_on_way, (events, unsure) = supposed.copy(), np.zeros(WAYS, np.bool_), np.zeros((2, 2))  # by LOOPED
@@ -130,7 +132,9 @@ def _to_measure(counts, losses, supposed):
         return is_taken, all_routed
     # Where packets are sprayed, no copy shows the next hop of most routed ones, so any switch beyond may have lost
     # them. Or their hosts may have lost all that they lost, so that none of it was counted.
-    if (events[1] >= 2 * LEAST_EVENTS and unseen > 0) or (unsure[0] >= 2 and not events[0]):
+    # Of a fault that takes the copies too, only the losses to prompt hosts are counted, but all of the probes.
+    is_mostly_unsure = unsure[0] >= 2 and (not events[0] or (is_quietly_eaten and unsure[0] > events[0]))
+    if (events[1] >= 2 * LEAST_EVENTS and unseen > 0) or is_mostly_unsure:
         is_taken[:, :, 0] = False
         return is_taken, events[1]
     return is_taken, events[0] + events[1]
