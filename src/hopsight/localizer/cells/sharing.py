@@ -11,7 +11,7 @@ import numpy as np
 
 from hopsight.cluster.messages import SORTS
 from hopsight.cluster.shared import Referral, Shared, SharedFault
-from hopsight.localizer.evidence.known import FAULT, changed, is_hit
+from hopsight.localizer.evidence.known import FAULT, is_hit
 from hopsight.localizer.evidence.link_counts import State
 from hopsight.localizer.evidence.places import ALL, BY_CHIP, BY_PORT, BY_SIDE, BY_WHOLE_CHIP, SIDE, WAY, side_at
 from hopsight.localizer.inference.elsewhere import is_narrow
@@ -57,7 +57,7 @@ class Sharing:
         ends = ends[:, (ends[0] < self._first_tor) & self._is_told[ends].any(axis=0)]
         shared = Shared(
             self._folding.cell,
-            [self._in_fleet(faults[node]) for node in np.flatnonzero(self._folding.owned & (faults["rate"] > 0))],
+            self._in_fleet(faults.compress(self._folding.owned & (faults["rate"] > 0))),
             sorted({(lower, upper) for lower, upper in nodes[ends].T.tolist()}),
             [int(nodes[node]) for node in self._watch.dispatcher.avoided.spared if self._is_told[node]],
             sorted({int(nodes[n]) for n in (*far_ends, *self._beside_unseen(now)) if not self._folding.owned[n]}),
@@ -80,14 +80,19 @@ class Sharing:
             if message != told.get(to, self._nothing) or (is_due and (message is shared or message.faults))
         ]
 
-    def _in_fleet(self, fault: np.void) -> SharedFault:
-        places, node, peers = self._evidence.places, int(fault["node"]), []
-        if is_narrow(fault):
-            own = all_ports_of(self._graph, node)
-            ports = own[(places.of_port[own] == fault["place"] - (fault["slot"] & 1)).any(axis=1)]
-            peers = self._folding.nodes[self._graph.peer[ports[self._graph.far_port[ports] != NONE]]].tolist()
-        fields = changed(fault, place=fault["place"] - places.first[node]).item()
-        return SharedFault(int(self._folding.nodes[node]), peers, list(fields))
+    def _in_fleet(self, faults: np.ndarray) -> list[SharedFault]:
+        """It changes `faults`, which must be a copy."""
+        peers, switches = [*map(self._peers_of, faults)], self._folding.nodes[faults["node"]].tolist()
+        faults["place"] -= self._evidence.places.first[faults["node"]]
+        return [*map(SharedFault, switches, peers, map(list, faults.tolist()))]
+
+    def _peers_of(self, fault: np.void) -> list[int]:
+        """The fleet's numbers for the far ends of a faulty link or chip."""
+        if not is_narrow(fault):
+            return []
+        own = all_ports_of(self._graph, int(fault["node"]))
+        ports = own[(self._evidence.places.of_port[own] == fault["place"] - (fault["slot"] & 1)).any(axis=1)]
+        return [*self._folding.nodes[self._graph.peer[ports[self._graph.far_port[ports] != NONE]]].tolist()]
 
     def _beside_unseen(self, now: float) -> Iterator[int]:
         """The neighbours of each losing switch that sends no copies. What is lost at a switch that sends no copies may

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopsight.base.arrays import are_among
 from hopsight.base.jit import kernel, signed
 from hopsight.cluster.messages import (
     CORRUPTED,
@@ -28,7 +29,7 @@ from hopsight.cluster.messages import (
     UNMARKED,
 )
 from hopsight.localizer.evidence.known import ANY, Known
-from hopsight.localizer.evidence.losses import EATEN, ROW, SHOWN, is_placed
+from hopsight.localizer.evidence.losses import EATEN, ROW, SHOWN, hops_at, is_placed
 from hopsight.localizer.evidence.mirrors import ANY_COPY, Mirrors
 from hopsight.localizer.evidence.places import ENTERING, PROBES, WAY
 from hopsight.localizer.tuning import (
@@ -227,7 +228,7 @@ class Pods:
         probed = traffic.crossed + RECENT_S * rates + lost[1, nodes] + 1
         shares = lost[0, nodes] / probed
         in_use = self._leaves_in_use(pod, now)
-        of_leaves = shares[len(tors) :][np.isin(self._leaves[pod], in_use)]
+        of_leaves = shares[len(tors) :][are_among(self._leaves[pod], in_use)]
         if (self._known.faults["rate"][in_use] > of_leaves / WIDE_MARGIN).all():
             return  # their other losses have proved them
         is_alike = of_leaves.min(initial=1) > of_leaves.max(initial=0) / WIDE_MARGIN
@@ -276,14 +277,15 @@ class Pods:
     def were_cut_off(self, rows: np.ndarray, hops: np.ndarray) -> np.ndarray:
         """For each row and its hop: whether that is into a ToR whose whole pod was cut off from such probes, or lost
         much of them. One that has lately been so may be so again, until it has had the time to show that it was not."""
-        is_so, hop = np.zeros(len(rows), bool), rows["path"][np.arange(len(rows)), hops]
-        for (_, kind), traffic in self._traffic.items():
+        is_so, hop = np.zeros(len(rows), bool), hops_at(rows, hops)
+        pods = {*self._pod_of[hop["node"]].tolist()}
+        for kind, traffic in [(kind, traffic) for (pod, kind), traffic in self._traffic.items() if pod in pods]:
             for outage in (
                 [*traffic.outages, traffic.heavy] if traffic.heavy and traffic.heavy.voids_losses else traffic.outages
             ):
                 shown_at = self._reviewed_at if outage is traffic.heavy else max(traffic.passes, default=-math.inf)
                 is_then = (rows["sent_by"] > shown_at - TOLD_S) | (rows["sent_by"] < outage.until + TOLD_S)
-                is_so |= kind.has(hop["cell"]) & is_then & np.isin(hop["node"], outage.tors)
+                is_so |= kind.has(hop["cell"]) & is_then & are_among(hop["node"], outage.tors)
         has_left = rows["loss"]["last"] == 2 * hops - 3  # its last copy is from leaving the leaf
         return np.asarray(is_so & (hop["way"] >> 1 == UPPER) & ~has_left)
 

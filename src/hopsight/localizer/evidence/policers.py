@@ -95,9 +95,8 @@ class Policers:
 
     def copy_limits_of(self, nodes: int | slice | np.ndarray) -> np.ndarray:
         expected, stated = self._expected[nodes], self._stated[nodes]
-        return np.where(
-            (expected < np.inf) & (stated == np.inf), expected, np.minimum(self.limits[COPIES, nodes], stated)
-        )
+        is_alike = (expected < np.inf) & (stated == np.inf)
+        return np.where(is_alike, expected, np.minimum(self.limits[COPIES, nodes], stated))
 
     def take_over(self, old: "Policers", nodes: np.ndarray) -> None:
         """Probes that keep under a limit do not show it. `nodes` has the number here of each of that one's, if any."""

@@ -102,14 +102,9 @@ def echoes_at(shares, hop, logged):
 def lost_at_hosts(fault, logged, since):
     """The probes that got through a ToR, or its one port, and were not answered. Some of them lack a copy by chance."""
     lost = 0.0
-    for row in logged:
+    for row in logged[np.searchsorted(logged["at"], since - RECENT_S) :]:
         hop = row["path"][row["loss"]["outward_hops"]]
-        if (
-            row["at"] >= since - RECENT_S
-            and hop["node"] == fault["node"]
-            and hop["weights"][HOST] > 0.5
-            and is_hit(fault, hop["cell"])
-        ):
+        if hop["node"] == fault["node"] and hop["weights"][HOST] > 0.5 and is_hit(fault, hop["cell"]):
             lost += row["loss"]["probes"] * (fault["port"] == NONE or fault["port"] == hop["ports"][LEAVING])
     return lost
 

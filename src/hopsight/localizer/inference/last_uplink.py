@@ -28,9 +28,9 @@ def last_uplink(known: Known, fault: np.void) -> int:
     graph, node = known.places.graph, int(fault["node"])
     if fault["slot"] >= BY_CHIP or fault["mode"] != SHOWN or not _is_tor(graph, node):
         return NONE
-    ports = [port for port in ports_of(graph, node, UPPER) if known.links["state"][port] < State.shut]
-    ports = [port for port in ports if not known.is_bypassed[graph.peer[port]]]
-    return ports[0] if len(ports) == 1 else NONE
+    ports = np.array(ports_of(graph, node, UPPER), np.int64)
+    ports = ports[(known.links["state"][ports] < State.shut.value) & ~known.is_bypassed[graph.peer[ports]]]
+    return int(ports[0]) if len(ports) == 1 else NONE
 
 
 def only_looped_uplink(known: Known, node: int) -> int:

@@ -190,7 +190,7 @@ class Dispatcher:
         if trial.lead is None or not trial.is_promising or now - trial.promising_since > 2 * ACTIVE_S:
             return False
         peers = self._site.graph.peer[ports_of(self._site.graph, trial.node)]
-        is_policed = np.isfinite(self._evidence.policers.copy_limits[peers[peers < self._site.nodes]]).any()
+        is_policed = np.isfinite(self._evidence.policers.copy_limits_of(peers[peers < self._site.nodes])).any()
         return bool(is_policed and trial.lead["mode"] == EATEN)
 
     def _give_reserve(

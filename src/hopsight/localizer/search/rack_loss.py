@@ -35,7 +35,7 @@ BEFORE_S = 1.0, 3.0
 def with_rack_loss(evidence: Evidence, bounds: LossBounds, trial: Trial, weighing: Weighing, proof: Proof) -> Proof:
     fault, tor, site = proof.fault, trial.node, evidence.site
     is_large = site.batching > 1
-    is_scarce = is_large or np.isfinite(evidence.policers.copy_limits[tor])
+    is_scarce = is_large or np.isfinite(evidence.policers.copy_limits_of(tor))
     if not is_scarce or proof.is_critical or fault["pattern"] != RANDOM or fault["port"] != NONE:
         return proof
     marked = evidence.log.since(trial.first_row)

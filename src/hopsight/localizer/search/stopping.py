@@ -95,7 +95,7 @@ def has_enough(evidence: Evidence, trial: Trial, now: float) -> bool:
     if not is_full or trial.lead is None or trial.lead["events"] <= ENOUGH:
         return False
     is_outage = trial.fault is None and trial.lead["pattern"] == OUTAGE and trial.rival == trial.node
-    if is_outage and trial.lead["events"] < 2 * ENOUGH and math.isfinite(evidence.policers.copy_limits[trial.node]):
+    if is_outage and trial.lead["events"] < 2 * ENOUGH and math.isfinite(evidence.policers.copy_limits_of(trial.node)):
         return False
     is_thin = trial.lead["events"] * trial.lead["rate"] < 2 * ENOUGH  # that count's odds are about half of this
     return not (trial.fault is None and is_thin and needs_count_by_uplink(evidence.known, trial.lead))
@@ -138,14 +138,13 @@ def may_go_on_unnamed(evidence: Evidence, trial: Trial, followed: Followed, now:
     way, can_loop = followed.aim.way, evidence.can_loop_at(fault)
     if can_loop and (trial.node < evidence.site.fabric.first_tor or way == BOUNCE):
         return False
-    unplaced, logged = evidence.unplaced.since(trial.began_at), evidence.log.since(trial.first_row)
-    is_there, is_below = could_lose(evidence.places, fault, unplaced), np.zeros(len(logged), bool)
+    unplaced = evidence.unplaced.since(trial.began_at)
+    found = [(unplaced, could_lose(evidence.places, fault, unplaced))]
     leaves_no_copy = fault["mode"] == EATEN or not evidence.mirrors.is_heard(now, trial.node)
     if leaves_no_copy and not can_loop and way >> 1 == LOWER and fault["slot"] != BY_ALL:
-        is_there |= evidence.lost_below(fault, unplaced, now)
-        is_below = evidence.lost_below(fault, logged, now)
-    found = (unplaced, is_there), (logged, is_below)
-    events = sum(float(_in_units_of(fault, rows["loss"]) @ is_so) for rows, is_so in found)
+        logged, is_there = evidence.log.since(trial.first_row), found[0][1] | evidence.lost_below(fault, unplaced, now)
+        found = [(unplaced, is_there), (logged, evidence.lost_below(fault, logged, now))]
+    events = sum(float(_in_units_of(fault, rows["loss"]) @ is_so) for rows, is_so in found if np.count_nonzero(is_so))
     is_beyond_chance = events > 1.5 and odds_against(events / max(probed, events), BACKGROUND, events) > CLEAR_ODDS
     return is_beyond_chance and any((rows["at"][is_so] > now - RECENT_S).any() for rows, is_so in found)
 

@@ -276,7 +276,7 @@ class Streams:
         return [self.aimed(node, each, rate / 2, run) for node, each in aims]
 
     def _is_policed(self, node: int) -> bool:
-        return bool(self._evidence.policers.copy_limits[node] < 2 * FULL_RATE)
+        return bool(self._evidence.policers.copy_limits_of(node) < 2 * FULL_RATE)
 
     def _may_be_at_top(self, trial: Trial) -> bool:
         """Whether the suspect should get loopbacks that turn at its upper ports. Loss on one way through a switch may

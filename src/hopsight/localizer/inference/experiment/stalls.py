@@ -34,6 +34,8 @@ def leave_out_stalls(
     last = last_hops(logged)
     has_left = (last["node"] == fault["node"]) & (last["weights"][:, HOST] > 0.5) & (last["weights"][:, SHOWN] < 0.5)
     has_left &= logged["loss"]["flags"] & UNMARKED == 0
+    if not has_left.any():
+        return entries
     dropped = np.histogram(logged["sent_by"], np.append(times, np.inf), weights=logged["loss"]["probes"] * has_left)[0]
     down = counts[:, :, :, DOWN, :, 0]  # a view
     is_spoilt = chances.mean() * dropped > WIDE_MARGIN * fault["rate"] * down[PROBES].sum(axis=(1, 2, 3))
