@@ -2,7 +2,7 @@
 
 A trial now finds its losses through an index, and the small array steps of a weighing, a table and a look are compiled loops. No order, alert or view changed.
 With 125 faults in one cell, its owner needs a third less CPU. On an ordinary day the localizers need a tenth less.
-**The aim was several times less, and it was missed:** once the searches of whole logs were gone, only one line had over a twentieth of the time.
+**The aim was several times less, and it was missed:** once the searches of whole logs were gone, only one line had over a twentieth of the owner's time in the storm.
 
 ## The problem
 
@@ -32,6 +32,9 @@ The versions played one recording at the same time on one core of a busy machine
 | 3 and 4. Loops take the place of the small array steps of a weighing and a table, and of reading a look | 25.5 | 14.2 |
 
 The run of change 3 by itself was spoilt by compiling. Single loops, timed alternately on recorded arguments from the storm: `best_fault` went from 148 to 83 µs, and `list_rivals` from 88 to 53 µs.
+A fifth change came after [the changes to what is weighed when](a-thousand-faults.md), and was checked on six new recordings. It has a trial read less of the log for its hosts' losses and for a fault's end, and converts a cell's faults for sharing in one step.
+In two runs of the new storm the owner went from 25.4 to 24.8 and from 17.5 to 17.1.
+
 Compiling the localizer's loops now takes 114 CPU-seconds, and took 101.
 
 ## What failed
@@ -52,7 +55,9 @@ Two guesses were wrong:
 
 ## What is left
 
-This is the owner in the storm, after [the changes to what is weighed when](a-thousand-faults.md): comparing explanations 9%, the rest of a weighing 19%, the check before an alert 11%, alerts and their tables 17%, orders 12%, reading evidence 12%, views 4%.
+This is the owner in the storm, before the fifth change: comparing explanations 9%, the rest of a weighing 19%, the check before an alert 11%, alerts and their tables 17%, orders 12%, reading evidence 12%, views 4%.
 On an ordinary day, counting crossings is 7% and the screen 3%. Nothing else reaches 2%.
+
+`LossBounds.revise` is 2%. It takes each loss's odds off and puts them back, so skipping the unchanged ones would change the last digits of a view.
 
 Nearly all the rest is NumPy calls of about a microsecond, on a few dozen items each. Halving it would mean compiling the ten doubts and the orders whole, or weighing and ordering less often, which changes results.
