@@ -2,12 +2,12 @@
 
 A failed prober moves only its own racks, and the others keep the pace that `healthy` needs. A busy prober's sending thread always has its next slice in hand, so it meets more short outages.
 A large fleet's prober that is late sheds its top-ups first, and its baseline no further than 60% of the lean pace.
-**On a slow machine, pages came no sooner on average, and a probe is no cheaper. The plan is still 41 million probes a second, where the aim was 36 to 38.**
+**On a starved machine it sends 11% more probes, but pages come no sooner on average, and a probe is no cheaper. The plan is still 41 million probes a second, where the aim was 36 to 38.**
 
 ## How it was measured
 
 Unless it says *simulated*, each run is a drill of 50 s on real processes, with an eighth of `larkfield-production` (`benchmarks/eighth/`): one prober, 1,250 racks, and 24 of that drill's faults, moved by the seed.
-The allowance of marked probes was 100,000 a second. The seeds are 92200003 to 92200030, and the old code is `13ea9ffc`. Old and new ran side by side, or in turn, on EPYC cores.
+The allowance of marked probes was 100,000 a second. The seeds are 92200003 to 92200043, and the old code is `13ea9ffc`. Old and new ran side by side, or in turn, on EPYC cores.
 No run had a false alert.
 
 *Slow* is four cores from each of which a real-time process took 35%, in turns of 2 ms. An eighth then sends 2.2 to 4.2 million probes a second of its 5.1.
@@ -38,10 +38,22 @@ The guess was that it sheds too little, and that every repeat and boost waits ou
 | --- | --- |
 | top-ups, down to none, and most short zigzags | over 0.04 s late, and losing more time |
 | the baseline, by 1% to the least pace for `healthy`, and then faster | as before |
-| the baseline, by 6% for each review, until it is under 0.08 s late | once `healthy` is out of reach anyway |
 | nothing more: the prober sends what it has time for | at 60% of the lean pace |
 
 Marked probes still give way to analyzers that lag. A small fleet's pacer is unchanged, since there a narrow wire is the likelier cause, and shedding does cure that.
+
+These four pairs are of the code as it is, on three cores each, side by side, with the cores swapped for each seed. The new code sent more, and met more outages, in every pair.
+
+| 96 faults each | million probes a second | `partial` | outages met | mean, p90 s | the slowest three, s |
+| --- | --- | --- | --- | --- | --- |
+| old | 3.57, 3.29, 3.75, 3.42 | 86% | 44% | 2.82, 4.2 | 5.5, 6.7, 6.8 |
+| new | 4.01, 3.71, 4.03, 3.87 | 70% | 54% | 2.83, 4.0 | 4.7, 5.4, 5.7 |
+
+### Aiming at a short delay: taken out
+
+With [a patch](patches/aim-at-a-short-delay.patch), a prober that cannot reach `healthy` sheds 6% at each review until it is under 0.08 s late. The runs below seemed to favour that, within their noise, and it was in for an hour.
+Then, at full size on 32 slow cores, the probers sent 22.5 million a second against the old code's 29.5, and first drops came later. That is about the floor: on a full machine a prober is a little late at any pace.
+That pair had other changes too, so the patch is the likely cause and not a proved one. From here on, *all changes* include it.
 
 | change | cores | each run's p50, s | worst, s | `partial` |
 | --- | --- | --- | --- | --- |
@@ -52,6 +64,8 @@ Marked probes still give way to analyzers that lag. A small fleet's pacer is unc
 | all changes, beside those | slow | 4.2, 3.3 | 7.9, 7.2 | over 90% |
 | old | slow | 3.8, 2.6, 4.1, 2.4 | never, 8.6, 8.8, 6.1 | 76 to 94% |
 | all changes, beside those | slow | 3.6, 3.1, 3.4, 2.7 | 7.3, 5.8, 6.5, 9.1 | 66 to 90% |
+| old | slow, and far more crowded | 6.7, 7.9 | 11 of 48 over 10 s | 99% |
+| all changes, beside those | the same | 6.0, 8.9 | 15 of 48 over 10 s | 99% |
 | old | 4 | 2.2 | 4.0 | 14% |
 | the floor, and top-ups first, beside it | 4 | 2.4 | 5.4 | 4.7% |
 | old | 4 | 2.4, 2.4 | 4.9, 6.2 | 14%, 5.7% |
@@ -59,7 +73,7 @@ Marked probes still give way to analyzers that lag. A small fleet's pacer is unc
 
 In the first two of the four slow runs with all changes, the thread got its slices 10 ms earlier still.
 The median lateness on slow cores fell only from 0.24 s to between 0.11 and 0.22. In a model whose work all goes with the pace, it is under 0.1 s.
-An eighth has more fixed work than its share, with four localizers and a store of its own, so the whole fleet may gain more. That was not measured.
+So a starved prober is still about 0.2 s late for good. On a machine with room for only a quarter of the plan, the floor sent a quarter more probes and saved no page.
 
 ## Sending evenly
 

@@ -12,4 +12,4 @@
 
 **Fix.** A large fleet's prober sheds its top-ups first, and its baseline no further than 60% of the lean pace. [The runs](../what-the-probers-send.md).
 
-**Cost.** A prober that has time for less than that gives up the rest as lost time. It is still late, and its ToRs still read `partial` ([THIN1](THIN1.md)).
+**Cost.** A prober that has time for less than that gives up the rest as lost time. With room for only a quarter of the plan, pages were as late as before. It is still late, and its ToRs still read `partial` ([THIN1](THIN1.md)).
