@@ -614,7 +614,7 @@ Only `a-tor1` need no longer read healthy while it loses. But it is **not as str
 
 ## The allowances that were too wide
 
-They were narrowed by someone who wrote none of them. Each new limit but the last has a case in `tests/lab/checks/`. The twenty files of simulations that are most about them passed unchanged.
+They were narrowed by someone who wrote none of them. Each new limit but the last has a case in `tests/lab/checks/`. No test's simulation needed the wider form.
 
 | allowance | now |
 | --- | --- |

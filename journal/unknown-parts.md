@@ -36,7 +36,26 @@ On the unused seeds 1001 to 1024, none of 3,257 answers was false. The draws fou
 
 At 12,000 switches with an empty rack, the new arrays take 0.04 s for each topology. How soon loopbacks cross each link of a large underlay both ways was not measured.
 
-The benchmark does not ask about past spans, and has no sick gNMI or changes of topology. Hand-built tests cover those, and the nights without `--fleets` have one changing topology.
+### On every wiring
+
+`python benchmarks/reassurance.py 100 48 --mixed` takes 24 wirings in turn, with bundles and rails beside those above. It draws dead and one-way links, a switch that ignores probes, gNMI with a feed that may be sick, and changes of topology. It also asks about past spans.
+For the old figures the lab's `answers/` was replaced, but for its gNMI desk.
+
+| of 7,775 answers | yes at ce5227de | false | yes now | false |
+| --- | --- | --- | --- | --- |
+| `drain-check`, sound fabric | 244 of 580 | 8 | 236 | 0 |
+| `between`, sound | 515 of 570 | 0 | 515 | 0 |
+| `between` for a past span, sound | 258 of 290 | 0 | 258 | 0 |
+| `verify`, sound | 57 of 60 | 0 | 57 | 0 |
+| `drain-check`, with troubles | 281 of 2,189 | 4 | 267 | 0 |
+| `between`, with troubles | 187 of 2,050 | 0 | 188 | 0 |
+| `between` for a past span, with troubles | 55 of 1,042 | 0 | 55 | 0 |
+| `verify`, with troubles | 98 of 218 | 0 | 98 | 0 |
+| `mitigated` | 45 of 776 | 0 | 30 | 0 |
+
+Every true yes on a sound fabric stands. The next 24 seeds gave one false answer in 3,911, which is [SURE1](bugs/SURE1.md).
+
+The check is thin in places. Of those 72 nights, 31 had gNMI, 11 a sick feed and 8 changes of topology. The lab changes only generated wirings, and never together with gNMI. Faults of single cables are left to `benchmarks/gnmi_nights.py`.
 
 ## Wrong guesses
 
