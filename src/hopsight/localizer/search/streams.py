@@ -298,7 +298,7 @@ class Streams:
         budget = self._trials.budget
         if self._trials.are_many and self._evidence.news[trial.node] > trial.weighed + 2 * NEAR_PROOF:
             return WATCH_RATE / SEARCH_STEP  # it lacks only its turn to be weighed
-        if self._trials.are_many and (loss := self._trials.seeming_loss(trial)) > LOUD:
+        if self._trials.are_many and (loss := self._trials.seeming_loss(trial)) > LOUD / 2:
             return ENOUGH / 2 / loss  # each loss is in every neighbour's weighing too
         if trial.is_everyday:
             return budget.everyday_rate

@@ -216,10 +216,12 @@ class Trials(dict[int, Trial]):
         return max(rates.most_marked / (1 + self.is_starved(now)), rates.marked)
 
     def seeming_loss(self, trial: Trial) -> float:
-        """The share that a suspect seems to lose: by its lead, or until that is promising, by the screen."""
+        """The share that a suspect seems to lose: by its lead, or until that is promising, by all that is known."""
         if trial.lead is not None and trial.is_promising:
             return float(trial.lead["rate"])
-        return float(self._screen.tables.suspicions[trial.node, LOUDER]["loss"])
+        news, probes = float(self._evidence.news[trial.node]), probes_through(self._evidence, trial.node)
+        by_count = max(news - LEAST_EVENTS / 2, 0.0) / (probes + 1)
+        return max(by_count, float(self._screen.tables.suspicions[trial.node, LOUDER]["loss"]))
 
     def leisure_rate(self, now: float) -> float:
         """The marked probes for each need that is in no hurry."""
