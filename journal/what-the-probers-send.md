@@ -2,12 +2,12 @@
 
 A failed prober moves only its own racks, and the others keep the pace that `healthy` needs. A busy prober's sending thread always has its next slice in hand, so it meets more short outages.
 A large fleet's prober that is late sheds its top-ups first, and its baseline no further than 60% of the lean pace.
-**On a starved machine it sends 11% more probes, but pages come no sooner on average, and a probe is no cheaper. The plan is still 41 million probes a second, where the aim was 36 to 38.**
+**On a starved machine it sends 10% more probes, but pages come hardly sooner on average, and a probe is no cheaper. The plan is still 41 million probes a second, where the aim was 36 to 38.**
 
 ## How it was measured
 
 Unless it says *simulated*, each run is a drill of 50 s on real processes, with an eighth of `larkfield-production` (`benchmarks/eighth/`): one prober, 1,250 racks, and 24 of that drill's faults, moved by the seed.
-The allowance of marked probes was 100,000 a second. The seeds are 92200003 to 92200043, and the old code is `13ea9ffc`. Old and new ran side by side, or in turn, on EPYC cores.
+The allowance of marked probes was 100,000 a second. The seeds are 92200003 to 92200045, and the old code is `13ea9ffc`. Old and new ran side by side, or in turn, on EPYC cores.
 No run had a false alert.
 
 *Slow* is four cores from each of which a real-time process took 35%, in turns of 2 ms. An eighth then sends 2.2 to 4.2 million probes a second of its 5.1.
@@ -42,12 +42,12 @@ The guess was that it sheds too little, and that every repeat and boost waits ou
 
 Marked probes still give way to analyzers that lag. A small fleet's pacer is unchanged, since there a narrow wire is the likelier cause, and shedding does cure that.
 
-These four pairs are of the code as it is, on three cores each, side by side, with the cores swapped for each seed. The new code sent more, and met more outages, in every pair.
+These six pairs are of the code as it is, on three cores each, side by side, with the cores swapped for each seed. The new code sent more, and met more outages, in every pair.
 
-| 96 faults each | million probes a second | `partial` | outages met | mean, p90 s | the slowest three, s |
+| 144 faults each | million probes a second | `partial` | outages met | mean s | the slowest three, s |
 | --- | --- | --- | --- | --- | --- |
-| old | 3.57, 3.29, 3.75, 3.42 | 86% | 44% | 2.82, 4.2 | 5.5, 6.7, 6.8 |
-| new | 4.01, 3.71, 4.03, 3.87 | 70% | 54% | 2.83, 4.0 | 4.7, 5.4, 5.7 |
+| old | 3.57, 3.29, 3.75, 3.42, 3.62, 4.30 | 84% | 45% | 2.89 | 6.7, 6.8, 9.3 |
+| new | 4.01, 3.71, 4.03, 3.87, 3.88, 4.62 | 64% | 55% | 2.76 | 4.7, 5.4, 5.7 |
 
 ### Aiming at a short delay: taken out
 
