@@ -53,7 +53,7 @@ For the old figures the lab's `answers/` was replaced, but for its gNMI desk.
 | `verify`, with troubles | 98 of 218 | 0 | 98 | 0 |
 | `mitigated` | 45 of 776 | 0 | 30 | 0 |
 
-Every true yes on a sound fabric stands. The next 24 seeds gave one false answer in 3,911, which is [SURE1](bugs/SURE1.md).
+Every true yes on a sound fabric stands. The next 24 seeds gave one false answer in 3,911, which is [SURE1](bugs/SURE1.md). With that mended, seeds 160 to 189 gave none in 5,053.
 
 The check is thin in places. Of those 72 nights, 31 had gNMI, 11 a sick feed and 8 changes of topology. The lab changes only generated wirings, and never together with gNMI. Faults of single cables are left to `benchmarks/gnmi_nights.py`.
 
