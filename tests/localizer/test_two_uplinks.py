@@ -5,11 +5,12 @@ import pytest
 
 from hopsight.localizer.evidence.known import new_fault, on_port
 from hopsight.localizer.evidence.losses import EATEN
-from hopsight.localizer.evidence.places import LEAVING
+from hopsight.localizer.evidence.places import ENTERING, LEAVING
 from hopsight.localizer.evidence.uplinks import Way
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.located import is_placed
 from hopsight.localizer.inference.patterns import OUTAGE, RANDOM
+from hopsight.localizer.inference.weigh import weigh
 from hopsight.localizer.search.trial import Aim, Stage, Trial
 from hopsight.topology.graph import DOWN, NONE, UPPER, ports_of
 
@@ -80,3 +81,24 @@ def test_probes_from_before_a_loss_began_do_not_clear_the_far_end_of_its_link(be
     weighing = best_weighing(bench.evidence.known, bench.number[leaf], bench.rows_near(leaf))
     assert bench.site.graph.peer[weighing.fault["port"]] == bench.number[TOR]
     assert is_placed(bench.evidence, weighing, bench.now).any() == is_probed_since
+
+
+@pytest.mark.parametrize(("rate_to_the_rest", "is_named"), [(1, False), (100, True)])
+def test_old_losses_do_not_clear_a_leaf_by_links_that_were_probed_then_and_lost_too(
+    new_bench, rate_to_the_rest: int, is_named: bool
+):
+    """Three ToRs' links lost probes while they were tried. When one is weighed, only the rest are being probed."""
+    bench, leaf = new_bench(pods=1, tors_per_pod=6), "leaf-0-0"
+    bench.drop(leaf, 0.01, ahead="tor-0-[0-2]")
+    for _ in bench.rounds(1):
+        for tor in range(3):
+            bench.send(bench.loopbacks(leaf, f"tor-0-{tor}"), 25)
+        bench.send(bench.loopbacks(leaf, "tor-0-[3-5]"), rate_to_the_rest)
+    bench.drops.clear()
+    bench.probe(bench.loopbacks(leaf, "tor-0-[3-5]"), 2, rate=400)
+    known, graph, tor = bench.evidence.known, bench.site.graph, bench.number["tor-0-0"]
+    port = next(at for at in ports_of(graph, tor, UPPER) if graph.peer[at] == bench.number[leaf])
+    link = on_port(known.places, new_fault(tor, mode=EATEN, rate=0.01), port, ENTERING)
+    weighing = weigh(known, link, bench.rows_near("tor-0-0"))
+    weighing = weighing._replace(shares=np.ones(len(weighing.rows)))
+    assert is_placed(bench.evidence, weighing, bench.now).any() == is_named

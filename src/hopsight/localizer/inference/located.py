@@ -32,7 +32,7 @@ from hopsight.localizer.inference.own_links import lose_alike
 from hopsight.localizer.inference.patterns import RANDOM, unit_of
 from hopsight.localizer.inference.policed import may_be_policers
 from hopsight.localizer.inference.rivals import is_on_link
-from hopsight.localizer.inference.since_onset import controls_since_onset
+from hopsight.localizer.inference.since_onset import controls_since_onset, share_in_view_then
 from hopsight.localizer.inference.unlisted import may_have_gone_elsewhere
 from hopsight.localizer.inference.weigh import Weighing, floors_of
 from hopsight.localizer.tuning import (
@@ -89,6 +89,8 @@ def _are_not_far_ends(evidence: Evidence, weighing: Weighing, is_shared: np.ndar
     # Links to other switches with a proved fault accuse the far end, so it may also be cleared by the rest alone.
     for hidden_from in (max(LOUD, WIDE_MARGIN * fault["rate"]), fault["rate"] / WIDE_MARGIN):
         share, in_view = _other_links_in_view(evidence, fault, rows["at"][0], now, hidden_from)
+        if share < 1 and now - np.median(rows["at"]) > 2 * RECENT_S:  # the share is of the last moments' probes
+            share = min(share, share_in_view_then(evidence, weighing, in_view))
         in_sight = share * shared
         if is_far_end_clear(known, fault, rows, weighing.hops, in_sight, in_view, is_tor):
             # Counts of probes fade slowly, so the other links may seem spared by probes whose losses are older.
@@ -119,13 +121,26 @@ def _are_not_one_neighbours(
         is_spread = not do_top_switches_lose_alike(evidence, weighing.fault, now)
     if is_spread:
         return True
-    is_so = ~is_shared | (beside["node"] == NONE) | (weighing.fault["port"] != NONE)
+    is_so = ~is_shared | (beside["node"] == NONE) | _is_told_by_its_port(evidence, weighing)
     if (on_one := weighing.sure_events.astype(float) * ~is_so).any():
         is_so |= _are_inside(evidence, weighing, on_one) | _is_on_both_sides(evidence, weighing, on_one)
         if at_prober.any() and (is_so & (on_one > 0)).any() and spares_other_racks(evidence, weighing, now):
             return np.asarray(is_so)
     # If most of them may be one prober's own, so may the rest, with a copy missing.
     return np.asarray(is_so & ~(at_prober & (events @ (at_prober & is_shared) > events @ (at_prober & ~is_shared))))
+
+
+def _is_told_by_its_port(evidence: Evidence, weighing: Weighing) -> np.ndarray | bool:
+    """For each loss: whether the fault is on a port, and the probes for other ports clear the link on the switch's
+    other side. They do not clear a bundle, since those for one neighbour may be all that take its bad member."""
+    graph, port = evidence.site.graph, int(weighing.fault["port"])
+    if port == NONE or graph.far_port[port] == NONE:
+        return port != NONE
+    links = weighing.own_hops["ports"][:, link_stage(weighing.fault)]
+    bundles = np.unique(links[(links != NONE) & (links != port) & evidence.places.is_bundle[links]]).tolist()
+    return ~np.isin(
+        links, [it for it in bundles if has_twins(graph, it) and has_bundle(evidence.site, graph.owner[it])]
+    )
 
 
 def _lie_on_several_links(evidence: Evidence, weighing: Weighing, beside: np.ndarray, on_link: np.ndarray) -> bool:
