@@ -10,3 +10,6 @@
 **Cause.** Not traced, and not run at `ce5227de` alone. With one ToR left in the pod, few routes tell that ToR from the leaves above it.
 
 **Fix.** None yet.
+
+**Narrowed.** Both proofs came about 3 s after the probers had run out of probe IDs, at rates of 39% and 100% that their tables did not bear out. By then the ToRs' faults were no longer known to go on.
+The simulator did not show it in 98 runs of that pod: 8 plain, and the rest with probing paused, stuttering or out of IDs, or with the nodes paused.

@@ -9,3 +9,5 @@
 
 **Cause, by the record.** That policer dropped all three listed probes, which were loopbacks sent within 13 ms of each other. So hopsight's own probes had overrun it, and the drops were taken for a fault.
 Why the check for a policer let them pass was not traced. The localizers had just started, and the machine's host was withholding about a tenth of its CPU, which can send probes in bursts.
+
+It did not show in 23 simulations with such policers, a restart of every node, and probers that pause for 40 ms at a time.

@@ -11,3 +11,4 @@ An update named the whole leaf, with `grew: scope`, and so paged again. A second
 **Tried.** It did not show in a second upgrade, or in twelve simulations that kill an analyzer under such an alert.
 An upgraded localizer wrote it. Its log has a proof of 0.5% after 0.3 s of losses, and 0.7 s later one of 3%, which the second update followed.
 It may be the gap in the copies that a failed analyzer leaves, as in [SIX2](SIX2.md) and [VAR1](VAR1.md).
+Nor did it show in seven more that kill three analyzers in turn.
