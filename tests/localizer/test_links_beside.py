@@ -1,13 +1,16 @@
 """A link is named alone only if the links beside it were spared."""
 
+import numpy as np
 import pytest
 
 from hopsight.base.records import Wait
 from hopsight.localizer.alerts.events import Events
-from hopsight.localizer.evidence.known import on_port
+from hopsight.localizer.evidence.known import new_fault, on_port, on_side
+from hopsight.localizer.evidence.losses import EATEN
 from hopsight.localizer.evidence.places import BY_ALL, ENTERING, LEAVING
 from hopsight.localizer.inference.candidates import best_weighing
 from hopsight.localizer.inference.experiment.findings import Findings
+from hopsight.localizer.inference.located import is_placed
 from hopsight.localizer.inference.proof import check
 from hopsight.localizer.inference.several_links import one_link_of
 from hopsight.localizer.inference.weigh import Weighing, weigh
@@ -137,3 +140,16 @@ def test_a_link_is_not_named_alone_once_the_mirror_beyond_the_other_has_stopped(
     bench.probe(bench.to_hosts("tor-3-*"), 2)
     event = Events(bench.evidence).of(bench.verdict(TOR), Aim(DOWN, 0), bench.now)
     assert not event.peer or event.may_be_whole_switch
+
+
+@pytest.mark.parametrize(("probed", "is_named"), [("tor-0-[0-2]", False), ("tor-0-*", True)])
+def test_a_leaf_is_not_named_for_losses_on_only_three_of_its_many_links(new_bench, probed: str, is_named: bool):
+    """Those ToRs may each have a fault, as when a change is rolled out, and nothing else has been probed."""
+    bench, leaf = new_bench(pods=1, tors_per_pod=32), "leaf-0-0"
+    bench.drop(leaf, 0.005, behind="tor-*", eats_copy=True)
+    bench.probe(bench.loopbacks(leaf, probed), 2, rate=3000)
+    known = bench.evidence.known
+    fault = on_side(known.places, new_fault(bench.number[leaf], mode=EATEN, rate=0.005), LOWER, ENTERING)
+    weighing = weigh(known, fault, bench.rows_near(leaf))
+    weighing = weighing._replace(shares=np.ones(len(weighing.rows)))
+    assert is_placed(bench.evidence, weighing, bench.now).any() == is_named

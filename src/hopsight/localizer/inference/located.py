@@ -385,6 +385,8 @@ def _spares_few_links(evidence: Evidence, own: np.ndarray, beside: np.ndarray, s
     chips = graph.chip[ports[np.isin(graph.peer[ports], lossy)]]
     if len(chips) > 1 and chips.min() == chips.max():  # a fault of one chip, in one direction, has no place of its own
         peers = np.intersect1d(peers, graph.peer[ports[graph.chip[ports] == chips[0]]])
+    if len(np.unique(lossy)) < min(len(lossy), len(peers)) // WIDE_MARGIN:  # those few may each have a fault
+        return False
     strays = len(lossy) >= 2 * LEAST_EVENTS * len(peers)  # among so many, one loss on a link shows nothing
     shown = np.count_nonzero((peers[:, None] == lossy).sum(axis=1) > strays)
     return bool(len(lossy) < (WIDE_MARGIN - 1) * len(peers) or shown >= LARGE_SHARE * len(peers))
