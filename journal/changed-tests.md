@@ -637,3 +637,13 @@ A second reader, who wrote none of them, found each as strict.
 | `test_power`, a switch that comes back while the ledger is away | it gave the hold no evidence, and so demanded the opposite of the test before it. It now passes a localizer's view through the stand-in, and also demands the page for a dead switch ([PAGE25](bugs/PAGE25.md)) |
 | `test_unknown_parts`, an empty rack that is off | it demanded [SAFE12](bugs/SAFE12.md)'s false `safe`. It now forbids that, and demands `safe` where gNMI shows the rack to be off |
 | `test_either`, a twin that begins to lose | the excused case now lacks IP-in-IP, and the old one must not be excused |
+
+## Tests that changed with the work on speed
+
+A second reader, who wrote none of them, read each diff.
+
+| what | why | as strict? |
+| --- | --- | --- |
+| `test_large_probes`, a late slice | a lone late slice must now take 9 to 10 ms, and not 4 to 5 ([PACE3](bugs/PACE3.md)) | yes. The old bound moved to the test of a slice whose next is waiting |
+| `test_empty_racks` | it uses a real report in place of a stand-in | yes |
+| `test_bounded_work`, `test_scarce_probes`, `test_fit`, `test_uncopied` | the functions that they call take other arguments ([a-cheaper-pass.md](a-cheaper-pass.md)) | no assertion or limit changed |
