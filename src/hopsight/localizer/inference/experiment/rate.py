@@ -133,7 +133,9 @@ def _to_measure(counts, losses, supposed, is_quietly_eaten):
     # Where packets are sprayed, no copy shows the next hop of most routed ones, so any switch beyond may have lost
     # them. Or their hosts may have lost all that they lost, so that none of it was counted.
     # Of a fault that takes the copies too, only the losses to prompt hosts are counted, but all of the probes.
-    is_mostly_unsure = unsure[0] >= 2 and (not events[0] or (is_quietly_eaten and unsure[0] > events[0]))
+    is_mostly_unsure = unsure[0] >= 2 and (
+        not events[0] or (is_quietly_eaten and unsure[0] > (WIDE_MARGIN - 1) * events[0])
+    )
     if (events[1] >= 2 * LEAST_EVENTS and unseen > 0) or is_mostly_unsure:
         is_taken[:, :, 0] = False
         return is_taken, events[1]
