@@ -1,9 +1,11 @@
 # What a thousand faults wait for
 
-When many switches fail at once, nine in ten marked probes go to boosts of routes, which no allowance bounds and which prove little. With those given to the trials, the simulator pages every fault in time.
-On real processes the owner's one thread is then the limit, and half of its work is for alerts that have already paged. Nothing here is mended yet: this is the trace, at `ce5227de`.
+**At 12,000 switches this is not mended.** Of 1,100 faults, 383 are now paged in time and 453 never, against 264 and 509. At an eighth of the size, every fault is paged, and two thirds or more in time.
+The difference is the owner's one thread: at full size its passes take up to a second, and it weighs about 15 trials a second.
 
-## At full size
+The first sections trace `ce5227de`. [What was changed](#what-was-changed) and [what is left](#what-is-left) follow.
+
+## At full size, before
 
 These are one run each, with 16 probers and 16 analyzers on 16 machines of 4 cores, but for the first. No run had a false alert.
 
@@ -83,15 +85,75 @@ A profile of seconds 20 to 31, with 400,000 allowed:
 Only weighing is under a budget. An experiment reads its table every quarter or half second for 9 s after its page, whatever else is waiting, so the first pages starve the later ones.
 In the real run with no marked boosts, the slowest tenth waited 8.5 s between the first proof and the page, and 3.4 s without the experiments.
 
-## What to do, in order
+## The plan that followed from the trace
 
 1. Count marked boosts against the allowance, behind the trials, and let the allowance rise to what the analyzers have in hand.
 2. Put experiments, kinds and the weighing of paged faults under the pass's budget, behind first pages.
 3. Serve suspects a few at a time, the likeliest first.
 4. Let the unmarked counts give the severity. A page at 0.1% now needs about 17 marked losses, where the place needs three to six. That would also mend most of [FLEET1](bugs/FLEET1.md), and perhaps [O5](bugs/O5.md).
 
-Steps 3 and 4 are untried. Skipping the experiments leaves alerts vague for longer, which the checks count, so step 2 must defer them and not drop them.
+Skipping the experiments leaves alerts vague for longer, which the checks count, so step 2 must defer them and not drop them.
+
+## What was changed
+
+Each row adds to the one before. The runs are of an eighth with 140 faults that last 25 s, on six cores of a machine whose others were busy, so a difference of 15 means nothing. Each figure is one run.
+
+| change | in time, of 140 |
+| --- | --- |
+| none (`13ea9ffc`; 165 faults, of which 43 were ever paged) | 16 |
+| Five times the allowance while first pages need it, marked boosts inside an allowance, and a thrifty rate for each suspect (`first_pages.py`). Open alerts take turns, and six experiments run at once | 91 |
+| the same, but serving the first suspects fully and the others later | 79; not kept |
+| A proof clears only the suspicions that it can account for (`bystanders.py`). Each of a hundred proofs had wiped the odds of every other rack | 95, 105 |
+| A prober stops boosting a rack that has lost 16 | 107, 113 |
+| Eight times the allowance, and no controls for a ToR's plain trial | 100, 118 |
+| [a cheaper pass](a-cheaper-pass.md) | 121, 100 |
+| A lower bar for a ToR's suspicion, and no probes for a trial that lacks only its turn | 130, 139, 139 |
+| After the first run at full size: half of the extra allowance while the probers shed, and a second count before a link or a leaf is named | 94, 109 |
+
+In the last two rows all 140 were paged at last, with no false alert. Most of this applies only while `Trials.are_many`: over 48 faults are open or about to page.
+On 146 switches with 60 faults of 5%, the simulator went from 43 in time to 60. The script on real processes went from 10 to 60, in one run of a shortened copy.
+
+**Wrong guesses.** Serving a few suspects at a time was expected to win, and lost. More marked probes were expected to be free, since the analyzers had room, but they took the probers' cores.
+An eighth was taken to stand for the whole, and does not: see below.
 
 ## The question for separate machines
 
 An eighth has one cell, one prober and no other faults. At 12,000 switches on 16 machines, with six cells of pods in a storm at once, is every one of `roomy-rollout`'s 1,100 faults paged, how many in 10 s, and do the alerts resolve in time? One machine of 32 cores cannot hold that drill.
+
+These are one run each, on 16 machines of 4 cores that also hold the lab, with the faults moved to other pods. Both later runs had the same faults. In both, the lab ended many events 2 to 3 s late, which fails the drill by itself.
+
+| commit | in time, of 1,100 | never paged | false alerts | million copies a second | what the hosts withheld |
+| --- | --- | --- | --- | --- | --- |
+| `ce5227de`, with other faults | 264 | 509 | 0 | | |
+| `d3c6c5eb` | 426 | 407 | **2** | 28; 45 in the storm | 0 to 5% |
+| `485431b7` | 383 | 453 | **1**, a warning | 19; 26 in the storm | 0 to 11% |
+
+In the first of the two the machines were saturated, the cells kept changing hands ([MANY2](bugs/MANY2.md)), and 235 alerts resolved late. In the second 86 did, 41% of the readings of sound switches were `partial`, and one all-clear was false.
+[MANY3](bugs/MANY3.md) has the false answers. The old code gave none, though it paged fewer. The two clusters took about 55 core-hours.
+
+## What is left
+
+In the second run, one cell's owner made three or four passes a second, and paged all 160 of its faults at last. The others made one or two, and paged about half. The spines' cell read 20,000 losses a second, and took up to 2 s for a pass.
+
+**A third of the fleet shows this on one machine,** in 100 s on 16 cores: `benchmarks/third-rollout.yaml`, with two cells of 33 pods and 332 faults. A cell there is as large as at full size. A sampler on the two owners gave:
+
+| of an owner's time | share |
+| --- | --- |
+| weighing | 35 to 40%, of which `weigh` itself is two thirds |
+| reading evidence | 25% |
+| alerts | 6 to 10% |
+| orders | 6 to 9% |
+| summing up the bounds | 7% |
+| publishing coverage | 4 to 5% |
+
+Nearly all the weighings are of true faults, and there are only about two for each fault in 20 s. One takes 14 to 30 ms, and more the longer its trial has waited. So a slow pass makes the next slower.
+Three changes were tried there, with two runs side by side on 32 cores, which starved both. Unchanged code paged 141, 169 and 194 of 332 in those runs, and 258 and 198 when it had the larger share of the machine.
+
+| change | paged, of 332 | kept |
+| --- | --- | --- |
+| five times the work in one pass, for up to 0.3 s | 203, 172 | no; within the noise |
+| all of a core, for up to 0.5 s | 242 | no; 255 writes of alerts missed their limit of 1 s |
+| that, until 0.6 s into the pass ([patch](patches/longer-weighing.patch)) | 191 | no |
+| only 32 suspects at once while it is behind ([patch](patches/fewer-suspects-when-behind.patch)) | 136 | no; the leaves above the waiting ToRs became suspects, and took the work |
+
+So sharing the owner's time differently gains little. What is untried is less work: a cheaper first weighing for a ToR whose losses all lie on its own hop, smaller cells, and weighing on a second thread.

@@ -769,3 +769,17 @@ whisper new                                       2        0      1      1   24 
 failures old                                      1        0      0      1    4  100.00%     0      0   0.42  16.42        0      0      0       228     1722    390
 failures new                                      1        0      0      0    4  100.00%     0      0   0.67  16.42        0      0      0       227     1716    380
 ```
+
+## d3c6c5eb, against ce5227de, at full size
+
+`larkfield-production`, alternately, on one virtual machine of 32 slow EPYC cores, with the faults moved to other pods in each pair. **Every run fails.** None had a false alert.
+Only in the third pair did the host withhold little from both. There the new code has the better median and the worse p99, and sent 22.5 million probes a second against 29.5. [a-page-in-two-seconds.md](a-page-in-two-seconds.md#what-went-wrong) says what was changed for that.
+
+| commit | seed | p50, p99 s | CPU-seconds withheld |
+| --- | --- | --- | --- |
+| ce5227de | 92011 | 5.7, never | 1,217 |
+| ce5227de | 92012 | 2.9, 6.3 | 1 |
+| ce5227de | 92013 | 3.2, 8.8 | 30 |
+| d3c6c5eb | 92011 | 3.2, 9.6 | 365 |
+| d3c6c5eb | 92012 | 7.8, never | 1,490 |
+| d3c6c5eb | 92013 | 2.6, 9.6 | 18 |

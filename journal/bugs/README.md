@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (125)
+## Open, or partly fixed (118)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -30,7 +30,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [FRZ1](FRZ1.md) | A prober that is frozen as it sends can send one burst during a pause | other | `prober/test_large_probes.py` |
 | [FULL1](FULL1.md) | At full size a few faults are paged late, one read healthy, and more switches read partial (partly fixed) | late or missed | `localizer/test_top_ups.py`, `localizer/test_healthy.py` |
 | [GAP7](GAP7.md) | After a long outage of the stores, its outcomes take over 10 s to arrive | late or missed | none yet |
-| [PFC1](PFC1.md) | A storm of pauses in a class that is not declared lossless can page sound switches | wrong answer | `lab/sim/test_pfc_storms.py` |
 | [PFC2](PFC2.md) | As a storm of pause frames ends, ports that only passed it on are named for some seconds (partly fixed) | wrong answer | `repair/test_pauses.py` |
 | [HID4](HID4.md) | An alert for one link leaves out a second fault of its switch (partly fixed) | wrong answer | `lab/sim/test_beneath_an_alert.py` |
 | [HOUR3](HOUR3.md) | Loss of 0.01% does not always get its warning in a minute (partly fixed) | late or missed | `localizer/test_slow_count.py`, `lab/sim/test_slow_count.py` |
@@ -95,7 +94,6 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [SIX1](SIX1.md) | Among many faults, a shut link was paged, and a spine's chip was warned of for its leaf's loss (partly fixed) | wrong answer | `lab/sim/test_weaker_statements.py` |
 | [SIX3](SIX3.md) | With IPv6, some faults are paged late or not at all, and some gaps have no notice | late or missed | none yet |
 | [SIZE2](SIZE2.md) | Very short outages were once said to take mainly large packets | wrong answer | none yet |
-| [STALL1](STALL1.md) | A warning grew tenfold for what its rack's stalled hosts had dropped | wrong answer | none yet |
 | [STOP4](STOP4.md) | A query, or the check of a topology, can take over 5 s and 200 MB | other | `api/test_sql.py` |
 | [THIN1](THIN1.md) | A prober that is a little short of CPU leaves too many of its ToRs `partial` | other | none yet |
 | [TRU2](TRU2.md) | A busy host is called silent when its prober fails between two of its stalls (partly fixed) | wrong answer | `lab/sim/test_busy_hosts_at_a_failover.py` |
@@ -111,29 +109,24 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [WIRE8](WIRE8.md) | While a racked prober is down, its pod is not watched | late or missed | `lab/sim/test_searched_seeds.py` |
 | [X12](X12.md) | Too few sound switches read healthy on a working day, and at full size | other | none yet |
 | [X13](X13.md) | At full size on one machine, alerts are late and the probers shed most of their plan (partly fixed) | late or missed | `prober/test_pacing.py`, `localizer/test_crowding.py`, `lab/network/test_processes.py`, `prober/test_rates.py` |
-| [ADMIT14](ADMIT14.md) | An api node that restarts in an outage stops all probing until the quorum is back | late or missed | `notify/test_after_an_outage.py` |
-| [BESIDE1](BESIDE1.md) | Beside other faults, a sound neighbour is now and then paged for a link | wrong answer | none yet |
-| [CITED1](CITED1.md) | A probe that an alert lists can read `insufficient_evidence`, and a test of the console then fails | other | `api/web/test_night_shift.py` |
+| [ADMIT14](ADMIT14.md) | An api node that restarts in an outage stops all probing until the quorum is back (partly fixed) | late or missed | `notify/test_after_an_outage.py`, `api/test_restart_in_an_outage.py` |
+| [CITED1](CITED1.md) | A probe that an alert lists can read `insufficient_evidence`, and a test of the console then fails (partly fixed) | other | `analyzer/test_verdict.py`, `api/web/test_night_shift.py` |
 | [DECI15](DECI15.md) | A pause on a link between buildings is not named (partly fixed) | late or missed | `lab/sim/test_fabrics.py`, `repair/test_fabrics.py` |
 | [LEAF2](LEAF2.md) | Two sound leaves were paged once, beside a dead ToR and a lossy one | wrong answer | none yet |
 | [LEDG2](LEDG2.md) | Two clusters that list the same etcd become one ledger (partly fixed) | false statement | `api/test_two_clusters.py` |
 | [LEDG9](LEDG9.md) | A cluster that is restored from another's backup owns that one's archive files (partly fixed) | lost data | `ledger/archive/test_shared_archive.py` |
-| [MANY1](MANY1.md) | Of a thousand switches that fail at once, half are never paged | late or missed | none yet |
-| [MON9](MON9.md) | The test of the monitoring rules can fail on the stores' metrics | other | `notify/test_monitoring.py` |
+| [MANY1](MANY1.md) | Of a thousand switches that fail at once, four in ten are never paged (partly fixed) | late or missed | `localizer/test_many_faults.py`, `lab/sim/test_many_at_once.py` |
+| [MANY2](MANY2.md) | Among many faults, an owner's long pass is taken for a stall (partly fixed) | late or missed | `localizer/cells/test_long_passes.py` |
+| [MANY3](MANY3.md) | Among a thousand faults, a sound switch is alerted, and an all-clear is false (partly fixed) | wrong answer | `localizer/test_many_faults.py` |
 | [MOVE1](MOVE1.md) | Adding one rack leaves another, unchanged pod unwatched for 12 to 24 s (partly fixed) | late or missed | `lab/sim/test_moved_pods.py` |
-| [PAGE25](PAGE25.md) | A switch that comes back sound while the ledger is away is paged | wrong answer | `repair/gnmi/test_power.py` |
-| [PAGE32](PAGE32.md) | After a break in the lending, an open unconfirmed alert is not paged until the outage ends (partly fixed) | late or missed | `notify/test_edges_of_an_outage.py` |
-| [READ1](READ1.md) | Behind tightly policed mirrors, a leaf's loss gives false `last_hop_loss` notices | wrong answer | `lab/sim/test_still_wrong.py` |
-| [READ2](READ2.md) | A nearly dead ToR gives a false `ambiguous_loss` notice at the other ToR of its pod | wrong answer | `lab/sim/test_still_wrong.py` |
-| [REST3](REST3.md) | After a restore and a restart, a fault that came back pages no webhook, and reads as acknowledged (partly fixed) | late or missed | `api/test_found_after_a_restore.py` |
-| [REST5](REST5.md) | A flipped bit in etcd's own count or revision of a key is believed | false statement | `ledger/test_damaged_answers.py` |
-| [REST8](REST8.md) | With clustered Alertmanagers, a node's start gives `HopsightBlind` a false all-clear (partly fixed) | false statement | `notify/test_node_start.py` |
-| [SAFE12](SAFE12.md) | A dead part that no routed probe crosses reads `mitigated`, and `between` is `clear` across it (partly fixed) | wrong answer | `repair/test_unknown_parts.py` |
+| [PAGE25](PAGE25.md) | A switch that comes back sound while the ledger is away is paged (partly fixed) | wrong answer | `repair/gnmi/test_power.py` |
+| [RATE5](RATE5.md) | An alert for quiet loss that takes the copies too gives a fifth of its rate (partly fixed) | wrong answer | `localizer/test_rate.py` |
+| [REST5](REST5.md) | A flipped bit in etcd's own count or revision of a key is believed (partly fixed) | false statement | `ledger/test_damaged_answers.py` |
 | [SAFE26](SAFE26.md) | A link with no host below it that drops all IPv6 downwards gets no page and no notice | late or missed | `lab/sim/test_fabrics.py` |
-| [TUN6](TUN6.md) | A ToR whose IPv6 tunnel has stopped can be paged for losing IPv6, and its alert can outlast a repair | wrong answer | none yet |
+| [SAFE30](SAFE30.md) | An empty rack's ToR that is off stops every drain above it from being `safe`, even in maintenance (partly fixed) | late or missed | `repair/test_unknown_parts.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_still_wrong.py`, `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py`, `lab/sim/test_sound_gear.py` |
 
-## Fixed (1044)
+## Fixed (1062)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -150,6 +143,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [ADMIT11](ADMIT11.md) | A quorum that comes and goes uses up the probe IDs of a long outage | late or missed | `prober/test_supply.py` |
 | [ADMIT12](ADMIT12.md) | A prober whose disk hangs leaves its racks unwatched, and nobody is paged | late or missed | `prober/test_supply.py`, `status/test_coverage.py` |
 | [ADMIT13](ADMIT13.md) | A short outage gives 177 million undecided outcomes for under 10 million probes | wrong answer | `api/test_standing_in.py`, `prober/test_borrowed_batches.py` |
+| [BESIDE1](BESIDE1.md) | Beside other faults, a sound neighbour is now and then paged for a link | wrong answer | `localizer/test_two_uplinks.py` |
 | [CON1](CON1.md) | The console did not show unconfirmed alerts | wrong answer | `api/web/test_in_an_outage.py` |
 | [CON2](CON2.md) | In an outage, one open alert page made other screens fail for everyone | late or missed | `api/web/test_in_an_outage.py` |
 | [CON3](CON3.md) | A click could acknowledge an alert that had grown in place, and a link's pass outlasted its ToR | wrong answer | `api/web/test_beside_an_alert.py` |
@@ -182,9 +176,13 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [LEDG20](LEDG20.md) | One slow store captures the nodes, though the other two are quick | late or missed | `ledger/test_repeats.py` |
 | [LEDG21](LEDG21.md) | One machine with a wrong secret locks a new cluster out of its own etcd | crash or hang | `api/test_two_clusters.py` |
 | [MIL3](MIL3.md) | At a million NICs, a ledger that has become slow can stay so, and hopsight blind | late or missed | `ledger/test_repeats.py` |
+| [MON9](MON9.md) | The test of the monitoring rules can fail on the stores' metrics | other | `notify/test_monitoring.py` |
 | [MOVE2](MOVE2.md) | While any prober is down, a removed switch's alert never resolves | late or missed | `lab/sim/test_moved_pods.py`, `localizer/cells/test_seat.py` |
 | [MOVE3](MOVE3.md) | A cut between two probers breaks `nic_cap` | other | `cluster/test_detours.py` |
 | [MOVE4](MOVE4.md) | A prober that cannot reach a cell's two holders keeps that cell's racks | late or missed | `lab/sim/test_partial_cuts.py` |
+| [PACE1](PACE1.md) | A starved prober sheds nearly all of its probes, and faults are paged late or never | late or missed | `prober/test_pacing.py` |
+| [PACE2](PACE2.md) | One failed prober of eight moves up to half of the racks, and slows all the others | late or missed | `plan/test_racks.py`, `prober/test_pacing.py`, `lab/sim/test_many_probers.py` |
+| [PACE3](PACE3.md) | On a full machine, probes leave in bunches and miss up to half of all short outages | late or missed | `prober/test_large_probes.py` |
 | [PAGE10](PAGE10.md) | A confirmed alert is not paged once the quorum is lost | late or missed | `notify/test_last_known.py` |
 | [PAGE11](PAGE11.md) | An ended alert pages again, "because Alertmanager has restarted" | wrong answer | `notify/test_last_known.py` |
 | [PAGE12](PAGE12.md) | A page that began unconfirmed does not keep its routing labels | wrong answer | `notify/test_last_known.py` |
@@ -204,15 +202,22 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [PAGE27](PAGE27.md) | `notify.muted_notices` takes any word | other | `repair/test_warnings.py` |
 | [PAGE30](PAGE30.md) | An api node that has just started may page again under other routing labels | wrong answer | `notify/test_edges_of_an_outage.py` |
 | [PAGE31](PAGE31.md) | `status` does not name the relay through which the first post has arrived | other | `notify/test_edges_of_an_outage.py` |
+| [PAGE32](PAGE32.md) | After a break in the lending, an open unconfirmed alert is not paged until the outage ends | late or missed | `notify/test_edges_of_an_outage.py` |
 | [PAGE33](PAGE33.md) | An api node that loses the ledger pages a link that was mended in its maintenance | wrong answer | `notify/test_edges_of_an_outage.py` |
 | [PAGE34](PAGE34.md) | After an outage an ended alert pages again, from an api node that regains the ledger later | wrong answer | `notify/test_edges_of_an_outage.py` |
 | [PAGE35](PAGE35.md) | If the lone Alertmanager crashes in an outage, an alert that ended in it gets no all-clear | late or missed | `notify/test_edges_of_an_outage.py` |
+| [PFC1](PFC1.md) | A storm of pauses in a class that is not declared lossless can page sound switches | wrong answer | `lab/sim/test_pfc_storms.py` |
+| [READ1](READ1.md) | Behind tightly policed mirrors, a leaf's loss gives false `last_hop_loss` notices | wrong answer | `localizer/test_notices.py`, `lab/sim/test_still_wrong.py` |
+| [READ2](READ2.md) | A nearly dead ToR gives a false `ambiguous_loss` notice at the other ToR of its pod | wrong answer | `lab/sim/test_still_wrong.py`, `localizer/test_notices.py` |
+| [REST3](REST3.md) | After a restore and a restart, a fault that came back pages no webhook, and reads as acknowledged | late or missed | `api/test_found_after_a_restore.py`, `repair/test_restored.py` |
 | [REST4](REST4.md) | One flipped bit in a maintenance record crashes every localizer | crash | `ledger/test_damaged_answers.py` |
 | [REST6](REST6.md) | Events overtake `ledger.went_back`, which the receiver then ignores | false statement | `notify/test_awkward_receivers.py` |
 | [REST7](REST7.md) | `Retry-After` begins again at each restart, even for a new URL | late or missed | `notify/test_awkward_receivers.py` |
+| [REST8](REST8.md) | With clustered Alertmanagers, a node's start gives `HopsightBlind` a false all-clear | false statement | `notify/test_node_start.py` |
 | [REST9](REST9.md) | `status` does not name a receiver that fails only on notices, or at another node | late or missed | `notify/test_node_start.py`, `notify/test_awkward_receivers.py` |
 | [REST10](REST10.md) | The Python client cannot pass a hole in the alerts, and stops at a proxy's refusal | other | `api/test_moved_alerts.py`, `api/test_proxy_refusals.py` |
 | [REST11](REST11.md) | A backup made with a full disk stops probing for good in an etcd of one's own | late or missed | `ledger/test_full_disk_note.py` |
+| [SAFE12](SAFE12.md) | A dead part that no routed probe crosses reads `mitigated`, and `between` is `clear` across it | wrong answer | `repair/test_unknown_parts.py` |
 | [SAFE13](SAFE13.md) | The ports of a server with only IPv6 addresses are not found | wrong answer | `repair/test_unknown_parts.py` |
 | [SAFE14](SAFE14.md) | The past reads `clear` after the links between buildings have changed | wrong answer | `repair/test_unknown_parts.py` |
 | [SAFE15](SAFE15.md) | A link with no host below it that is dead one way makes a drain `safe` | wrong answer | `lab/sim/test_fabrics.py` |
@@ -226,13 +231,19 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [SAFE23](SAFE23.md) | No bundle passes `verify` if counters are dated by their last change | late or missed | `repair/gnmi/test_state.py` |
 | [SAFE24](SAFE24.md) | A gNMI feed that brings no port's state looks sound | wrong answer | `repair/gnmi/test_feed.py` |
 | [SAFE25](SAFE25.md) | A hostfile's options and counts are taken for hosts | late or missed | `repair/test_between.py` |
-| [SAFE30](SAFE30.md) | An empty rack's ToR that is off stops every drain above it from being `safe`, even in maintenance | late or missed | `repair/test_unknown_parts.py` |
 | [SET1](SET1.md) | `mirror-config` printed a set-up that can restart a SONiC switch | harm to a switch | `cli/test_platforms.py` |
 | [SET2](SET2.md) | On EOS, a family that was taken off the probers stayed mirrored | harm to a switch | `cli/test_platforms.py` |
 | [SET3](SET3.md) | Hosts lost their IPv6 addresses unsaid, and their ToR read healthy | wrong answer | `topology/test_dropped_input.py` |
 | [SET4](SET4.md) | `import-netbox` joined two locations that share a name | wrong answer | `topology/test_dropped_input.py` |
 | [SET5](SET5.md) | Two buildings that a core router joins were refused with a cure that could not work | other | `topology/test_dropped_input.py` |
 | [SET6](SET6.md) | Excluding a rack beside an empty one paged `HopsightBlind` | wrong answer | `localizer/test_empty_racks.py` |
+| [STALL1](STALL1.md) | A warning grew tenfold for what its rack's stalled hosts had dropped | wrong answer | `localizer/test_rate.py` |
+| [SURE1](SURE1.md) | The drain of a prober's leaf that has no listed host is `safe` | wrong answer | `repair/test_unknown_parts.py` |
+| [TUN6](TUN6.md) | A ToR whose IPv6 tunnel has stopped can be paged for losing IPv6, and its alert can outlast a repair | wrong answer | `localizer/test_one_family.py` |
+| [WRONG1](WRONG1.md) | Two neighbours' losses made an alert take back its direction, and page again | wrong answer | `localizer/alerts/test_belied_direction.py` |
+| [WRONG2](WRONG2.md) | A bundle's bad member was paged as the leaf's sound link to a ToR | wrong answer | `localizer/test_short_bundle.py` |
+| [WRONG3](WRONG3.md) | Losses that were weighed seconds late cleared a faulty leaf, and paged its ToR's link | wrong answer | `localizer/test_two_uplinks.py` |
+| [WRONG4](WRONG4.md) | A sound leaf was paged for the losses of three ToRs below it | wrong answer | `localizer/test_links_beside.py` |
 | [EARLY1](EARLY1.md) | Copies that overtake their round's plan are dropped, and a loss can be put on the wrong link | wrong answer | `analyzer/test_waiting.py` |
 | [NEAR1](NEAR1.md) | Several quiet faults on neighbouring switches may never be paged | late or missed | `lab/sim/test_quiet_loss_still_missed.py` |
 | [SIX2](SIX2.md) | On dual stack, a leaf's loss on the way up paged again though it had not grown | wrong answer | `localizer/test_shown_details.py` |

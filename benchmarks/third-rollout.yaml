@@ -1,0 +1,383 @@
+# Two of Larkfield's six cells of pods, in which about 330 switches begin to lose, most within 5 s. It needs 16 cores.
+classes: [default, storage]
+cluster: {analyzers: 4, apis: 2, probers: 3, stores: 3}
+duration: 40
+fabric:
+  borders: 16
+  hosts_per_tor: [8, 32]
+  leaves_per_pod: 8
+  pods: 66
+  spine_chips: 4
+  spines_per_plane: 48
+  tors_per_pod: 50
+name: third-rollout
+noise:
+  busy_hosts: 0.01
+  clock_skew_ms: 200.0
+  loss: [2.0e-07, 2.0e-05]
+  mirror_delay_ms: [5.0, 800.0]
+  mirror_duplicate: 0.001
+  mirror_loss: 0.01
+record: {sample: 997}
+seed: 92021
+events:
+  - {at: 0.0, direction: down, kind: congestion, rate: 1.2e-05, switch: tor-*}
+  - {at: 0.0, direction: down, kind: congestion, rate: 8.0e-05, switch: tor-*-*7}
+  - {at: 0.0, direction: down, kind: congestion, rate: 0.002, share: 0.2, switch: 'tor-*[02468]-3'}
+  - {at: 0.0, kind: host_off, rack: tor-*, share: 0.01}
+  - {at: 0.0, kind: link_down, peer: spine-2-28, switch: leaf-57-2}
+  - {at: 0.0, kind: link_down, peer: spine-6-27, switch: leaf-2-6}
+  - {at: 0.0, kind: link_down, peer: spine-7-7, switch: leaf-5-7}
+  - {at: 0.0, kind: link_down, peer: spine-5-21, switch: leaf-62-5}
+  - {at: 0.0, kind: link_down, peer: spine-0-42, switch: leaf-8-0}
+  - {at: 0.0, kind: link_down, peer: spine-6-23, switch: leaf-23-6}
+  - {at: 0.0, kind: link_down, peer: spine-0-39, switch: leaf-24-0}
+  - {at: 0.0, kind: link_down, peer: spine-7-11, switch: leaf-32-7}
+  - {at: 0.0, kind: link_down, peer: spine-7-18, switch: leaf-65-7}
+  - {at: 0.0, kind: link_down, peer: spine-4-31, switch: leaf-39-4}
+  - {at: 0.0, kind: link_down, peer: spine-4-7, switch: leaf-40-4}
+  - {at: 0.0, kind: link_down, peer: spine-3-1, switch: leaf-43-3}
+  - {at: 0.0, kind: link_down, peer: spine-7-3, switch: leaf-52-7}
+  - {at: 1, delay_ms: [200.0, 6000.0], drop: 0.2, for: 20.0, kind: host_stall, rack: tor-32-48}
+  - {at: 1, direction: up, for: 22.0, kind: loss, queue: default, rate: 0.001, stage: ingress, switch: tor-57-21}
+  - {at: 1, delay_ms: [200.0, 6000.0], drop: 0.2, for: 20.0, kind: host_stall, rack: tor-28-47}
+  - {at: 1, delay_ms: [200.0, 6000.0], drop: 0.2, for: 20.0, kind: host_stall, rack: tor-0-39}
+  - {at: 1, direction: down, for: 5.0, kind: congestion, rate: 0.005, switch: tor-53-9}
+  - {at: 1.0, delay_ms: [200.0, 6000.0], drop: 0.2, for: 20.0, kind: host_stall, rack: tor-5-38}
+  - {at: 1.3, direction: down, eats_mirror: true, for: 22.0, kind: loss, per_bytes: 1500, rate: 0.001, stage: egress, switch: leaf-10-6}
+  - {at: 3.0, direction: down, for: 5.0, kind: congestion, rate: 0.005, switch: tor-8-37}
+  - {at: 5.0, direction: down, for: 5.0, kind: congestion, rate: 0.005, switch: tor-5-6}
+  - {at: 5.4, direction: up, for: 22.0, kind: loss, rate: 0.001, stage: ingress, switch: leaf-18-1}
+  - {at: 8.0, delay_ms: [200.0, 6000.0], drop: 0.2, for: 20.0, kind: host_stall, rack: tor-21-3}
+  - {at: 9.5, direction: down, for: 22.0, kind: loss, rate: 0.001, stage: ingress, switch: tor-7-14}
+  - {at: 15.0, delay_ms: [200.0, 6000.0], drop: 0.2, for: 20.0, kind: host_stall, rack: tor-26-16}
+  - {at: 16.0, delay_ms: [200.0, 6000.0], drop: 0.2, for: 20.0, kind: host_stall, rack: tor-24-42}
+  - {at: 20.4, direction: down, for: 18.6, kind: loss, rate: 0.001, stage: egress, switch: leaf-6-6}
+  - {at: 20.4, for: 18.6, kind: loss, peer: spine-0-35, rate: 0.02, stage: egress, switch: leaf-53-0}
+  - {at: 21.2, direction: down, for: 17.8, kind: loss, queue: storage, rate: 0.001, stage: egress, switch: tor-43-36}
+  - {at: 23.0, direction: down, for: 5.0, kind: congestion, rate: 0.005, switch: tor-64-47}
+  - {at: 23.5, direction: up, for: 15.5, kind: loss, queue: default, rate: 0.001, stage: ingress, switch: tor-59-14}
+  - {at: 23.9, direction: up, for: 15.1, kind: loss, per_bytes: 1500, rate: 0.001, stage: egress, switch: spine-5-47}
+  - {at: 12.1, direction: down, for: 26.9, kind: loss, rate: 0.001, stage: egress, switch: tor-57-30}
+  - {at: 13.0, direction: down, for: 26.0, kind: loss, rate: 0.005, stage: ingress, switch: leaf-45-7}
+  - {at: 9.0, direction: down, for: 30.0, kind: loss, rate: 0.005, stage: egress, switch: tor-11-7}
+  - {at: 11.1, direction: down, for: 27.9, kind: loss, rate: 0.001, stage: ingress, switch: tor-36-32}
+  - {at: 11.8, direction: down, for: 27.2, kind: loss, rate: 0.005, stage: egress, switch: leaf-33-7}
+  - {at: 8.9, direction: up, for: 30.1, kind: loss, rate: 0.001, stage: ingress, switch: tor-5-43}
+  - {at: 11.8, direction: up, eats_mirror: true, for: 27.2, kind: loss, rate: 0.001, stage: egress, switch: leaf-49-7}
+  - {at: 9.2, direction: down, for: 29.8, kind: loss, rate: 0.005, stage: egress, switch: tor-59-26}
+  - {at: 12.9, direction: up, for: 26.1, kind: loss, rate: 0.005, stage: egress, switch: tor-64-22}
+  - {at: 12.5, direction: up, for: 26.5, kind: loss, rate: 0.001, stage: egress, switch: tor-46-32}
+  - {at: 12.6, direction: down, eats_mirror: true, for: 26.4, kind: loss, rate: 0.001, stage: ingress, switch: tor-35-6}
+  - {at: 11.2, direction: up, for: 27.8, kind: loss, rate: 0.001, stage: ingress, switch: leaf-56-1}
+  - {at: 11.5, direction: up, for: 27.5, kind: loss, rate: 0.005, stage: egress, switch: tor-63-2}
+  - {at: 12.5, direction: down, for: 26.5, kind: loss, rate: 0.005, stage: ingress, switch: tor-4-9}
+  - {at: 9.6, direction: up, for: 29.4, kind: loss, rate: 0.001, stage: egress, switch: tor-8-21}
+  - {at: 12.0, direction: up, for: 27.0, kind: loss, rate: 0.001, stage: egress, switch: tor-27-35}
+  - {at: 12.5, direction: down, for: 26.5, kind: loss, rate: 0.001, stage: egress, switch: tor-44-32}
+  - {at: 10.9, direction: up, for: 28.1, kind: loss, rate: 0.005, stage: ingress, switch: tor-4-31}
+  - {at: 11.8, direction: up, for: 27.2, kind: loss, rate: 0.001, stage: ingress, switch: leaf-38-1}
+  - {at: 11.5, direction: up, for: 27.5, kind: loss, rate: 0.005, stage: egress, switch: tor-4-33}
+  - {at: 12.1, direction: up, for: 26.9, kind: loss, rate: 0.005, stage: ingress, switch: tor-34-39}
+  - {at: 9.4, direction: up, eats_mirror: true, for: 29.6, kind: loss, rate: 0.005, stage: ingress, switch: leaf-65-3}
+  - {at: 11.4, direction: up, for: 27.6, kind: loss, rate: 0.005, stage: egress, switch: tor-55-48}
+  - {at: 9.6, direction: up, for: 29.4, kind: loss, rate: 0.001, stage: ingress, switch: tor-9-39}
+  - {at: 9.2, direction: up, for: 29.8, kind: loss, rate: 0.001, stage: ingress, switch: tor-4-6}
+  - {at: 11.6, direction: down, eats_mirror: true, for: 27.4, kind: loss, rate: 0.001, stage: ingress, switch: tor-2-11}
+  - {at: 8.9, direction: down, for: 30.1, kind: loss, rate: 0.005, stage: ingress, switch: tor-47-37}
+  - {at: 9.9, direction: up, for: 29.1, kind: loss, rate: 0.005, stage: egress, switch: tor-14-40}
+  - {at: 11.7, direction: down, for: 27.3, kind: loss, rate: 0.001, stage: ingress, switch: tor-53-15}
+  - {at: 11.8, direction: up, for: 27.2, kind: loss, rate: 0.001, stage: ingress, switch: tor-47-2}
+  - {at: 10.8, direction: up, for: 28.2, kind: loss, rate: 0.005, stage: egress, switch: tor-3-7}
+  - {at: 9.9, direction: down, for: 29.1, kind: loss, rate: 0.001, stage: ingress, switch: tor-50-21}
+  - {at: 8.3, direction: up, for: 30.7, kind: loss, rate: 0.001, stage: ingress, switch: tor-1-9}
+  - {at: 11.6, direction: up, for: 27.4, kind: loss, rate: 0.001, stage: egress, switch: tor-31-26}
+  - {at: 11.1, direction: down, eats_mirror: true, for: 27.9, kind: loss, rate: 0.001, stage: egress, switch: tor-28-44}
+  - {at: 8.4, direction: up, for: 30.6, kind: loss, rate: 0.001, stage: egress, switch: tor-31-48}
+  - {at: 9.7, direction: down, for: 29.3, kind: loss, rate: 0.001, stage: egress, switch: tor-12-32}
+  - {at: 11.4, direction: up, for: 27.6, kind: loss, rate: 0.001, stage: egress, switch: tor-58-42}
+  - {at: 10.9, direction: down, for: 28.1, kind: loss, rate: 0.001, stage: ingress, switch: tor-24-7}
+  - {at: 8.7, direction: down, for: 30.3, kind: loss, rate: 0.005, stage: egress, switch: tor-14-8}
+  - {at: 12.3, direction: up, eats_mirror: true, for: 26.7, kind: loss, rate: 0.001, stage: egress, switch: leaf-61-5}
+  - {at: 10.2, direction: up, for: 28.8, kind: loss, rate: 0.005, stage: egress, switch: tor-41-4}
+  - {at: 8.0, direction: up, for: 31.0, kind: loss, rate: 0.005, stage: ingress, switch: tor-47-17}
+  - {at: 12.3, direction: up, for: 26.7, kind: loss, rate: 0.001, stage: egress, switch: tor-35-0}
+  - {at: 11.5, direction: up, for: 27.5, kind: loss, rate: 0.005, stage: ingress, switch: tor-15-31}
+  - {at: 11.4, direction: down, eats_mirror: true, for: 27.6, kind: loss, rate: 0.005, stage: egress, switch: tor-31-38}
+  - {at: 12.1, direction: up, for: 26.9, kind: loss, rate: 0.001, stage: egress, switch: tor-38-4}
+  - {at: 12.2, direction: down, for: 26.8, kind: loss, rate: 0.001, stage: egress, switch: tor-45-8}
+  - {at: 11.5, direction: down, for: 27.5, kind: loss, rate: 0.005, stage: egress, switch: tor-61-38}
+  - {at: 12.6, direction: down, for: 26.4, kind: loss, rate: 0.001, stage: egress, switch: tor-26-47}
+  - {at: 11.3, direction: down, for: 27.7, kind: loss, rate: 0.001, stage: egress, switch: tor-50-20}
+  - {at: 11.4, direction: up, for: 27.6, kind: loss, rate: 0.005, stage: egress, switch: tor-27-0}
+  - {at: 12.2, direction: up, for: 26.8, kind: loss, rate: 0.001, stage: ingress, switch: tor-33-38}
+  - {at: 12.1, direction: down, for: 26.9, kind: loss, rate: 0.005, stage: ingress, switch: tor-45-36}
+  - {at: 9.7, direction: up, for: 29.3, kind: loss, rate: 0.001, stage: egress, switch: tor-39-12}
+  - {at: 9.6, direction: down, for: 29.4, kind: loss, rate: 0.005, stage: ingress, switch: tor-6-48}
+  - {at: 10.5, direction: up, for: 28.5, kind: loss, rate: 0.005, stage: ingress, switch: leaf-43-1}
+  - {at: 10.4, direction: up, for: 28.6, kind: loss, rate: 0.005, stage: egress, switch: tor-17-15}
+  - {at: 8.5, direction: down, for: 30.5, kind: loss, rate: 0.001, stage: egress, switch: leaf-6-4}
+  - {at: 11.0, direction: up, for: 28.0, kind: loss, rate: 0.001, stage: ingress, switch: tor-26-31}
+  - {at: 11.7, direction: up, for: 27.3, kind: loss, rate: 0.001, stage: egress, switch: tor-20-33}
+  - {at: 13.0, direction: down, for: 26.0, kind: loss, rate: 0.005, stage: ingress, switch: tor-22-42}
+  - {at: 12.5, direction: down, eats_mirror: true, for: 26.5, kind: loss, rate: 0.001, stage: ingress, switch: tor-25-17}
+  - {at: 9.2, direction: down, eats_mirror: true, for: 29.8, kind: loss, rate: 0.005, stage: egress, switch: tor-16-37}
+  - {at: 8.2, direction: down, eats_mirror: true, for: 30.8, kind: loss, rate: 0.005, stage: ingress, switch: tor-61-33}
+  - {at: 10.7, direction: up, for: 28.3, kind: loss, rate: 0.005, stage: ingress, switch: tor-9-19}
+  - {at: 10.6, direction: up, for: 28.4, kind: loss, rate: 0.005, stage: ingress, switch: tor-31-37}
+  - {at: 8.6, direction: up, for: 30.4, kind: loss, rate: 0.005, stage: egress, switch: tor-55-9}
+  - {at: 10.2, direction: up, for: 28.8, kind: loss, rate: 0.005, stage: ingress, switch: tor-62-33}
+  - {at: 12.2, direction: up, for: 26.8, kind: loss, rate: 0.005, stage: ingress, switch: tor-24-14}
+  - {at: 12.0, direction: down, eats_mirror: true, for: 27.0, kind: loss, rate: 0.001, stage: egress, switch: tor-45-19}
+  - {at: 9.3, direction: up, for: 29.7, kind: loss, rate: 0.001, stage: egress, switch: tor-16-17}
+  - {at: 8.6, direction: down, for: 30.4, kind: loss, rate: 0.005, stage: egress, switch: tor-25-49}
+  - {at: 13.0, direction: down, eats_mirror: true, for: 26.0, kind: loss, rate: 0.005, stage: egress, switch: tor-64-33}
+  - {at: 12.7, direction: up, for: 26.3, kind: loss, rate: 0.005, stage: egress, switch: tor-29-40}
+  - {at: 9.2, direction: up, for: 29.8, kind: loss, rate: 0.005, stage: ingress, switch: tor-19-2}
+  - {at: 8.8, direction: down, for: 30.2, kind: loss, rate: 0.001, stage: egress, switch: tor-46-29}
+  - {at: 11.9, direction: down, for: 27.1, kind: loss, rate: 0.005, stage: egress, switch: tor-9-46}
+  - {at: 9.0, direction: up, for: 30.0, kind: loss, rate: 0.005, stage: egress, switch: tor-36-0}
+  - {at: 9.6, direction: up, for: 29.4, kind: loss, rate: 0.005, stage: ingress, switch: tor-3-41}
+  - {at: 8.8, direction: up, for: 30.2, kind: loss, rate: 0.001, stage: ingress, switch: tor-58-48}
+  - {at: 12.0, direction: down, eats_mirror: true, for: 27.0, kind: loss, rate: 0.001, stage: egress, switch: tor-61-6}
+  - {at: 12.9, direction: down, for: 26.1, kind: loss, rate: 0.005, stage: ingress, switch: tor-47-7}
+  - {at: 10.1, direction: down, for: 28.9, kind: loss, rate: 0.001, stage: ingress, switch: tor-62-6}
+  - {at: 10.7, direction: up, for: 28.3, kind: loss, rate: 0.001, stage: egress, switch: tor-13-8}
+  - {at: 8.7, direction: up, for: 30.3, kind: loss, rate: 0.001, stage: ingress, switch: tor-4-42}
+  - {at: 11.4, direction: down, for: 27.6, kind: loss, rate: 0.005, stage: ingress, switch: tor-46-39}
+  - {at: 10.5, direction: up, for: 28.5, kind: loss, rate: 0.005, stage: ingress, switch: tor-16-24}
+  - {at: 10.9, direction: down, eats_mirror: true, for: 28.1, kind: loss, rate: 0.001, stage: ingress, switch: tor-38-43}
+  - {at: 11.5, direction: up, for: 27.5, kind: loss, rate: 0.005, stage: ingress, switch: tor-15-5}
+  - {at: 11.1, direction: down, for: 27.9, kind: loss, rate: 0.005, stage: egress, switch: tor-17-25}
+  - {at: 8.3, direction: down, eats_mirror: true, for: 30.7, kind: loss, rate: 0.005, stage: egress, switch: tor-62-13}
+  - {at: 8.2, direction: up, for: 30.8, kind: loss, rate: 0.005, stage: ingress, switch: tor-7-43}
+  - {at: 10.9, direction: up, for: 28.1, kind: loss, rate: 0.001, stage: ingress, switch: tor-1-44}
+  - {at: 9.9, direction: up, for: 29.1, kind: loss, rate: 0.005, stage: egress, switch: tor-14-48}
+  - {at: 11.8, direction: up, for: 27.2, kind: loss, rate: 0.005, stage: egress, switch: leaf-5-4}
+  - {at: 11.2, direction: down, for: 27.8, kind: loss, rate: 0.005, stage: ingress, switch: tor-53-34}
+  - {at: 8.4, direction: up, for: 30.6, kind: loss, rate: 0.005, stage: ingress, switch: tor-48-34}
+  - {at: 9.7, direction: down, for: 29.3, kind: loss, rate: 0.001, stage: ingress, switch: tor-10-31}
+  - {at: 12.1, direction: up, for: 26.9, kind: loss, rate: 0.005, stage: ingress, switch: tor-64-32}
+  - {at: 8.9, direction: down, for: 30.1, kind: loss, rate: 0.005, stage: ingress, switch: tor-36-3}
+  - {at: 8.1, direction: down, for: 30.9, kind: loss, rate: 0.001, stage: ingress, switch: tor-2-13}
+  - {at: 8.8, direction: down, for: 30.2, kind: loss, rate: 0.001, stage: egress, switch: tor-53-35}
+  - {at: 10.0, direction: up, for: 29.0, kind: loss, rate: 0.001, stage: ingress, switch: tor-14-15}
+  - {at: 8.2, direction: up, for: 30.8, kind: loss, rate: 0.001, stage: ingress, switch: tor-37-1}
+  - {at: 12.6, direction: down, for: 26.4, kind: loss, rate: 0.001, stage: ingress, switch: tor-22-7}
+  - {at: 11.0, direction: up, for: 28.0, kind: loss, rate: 0.005, stage: egress, switch: leaf-50-7}
+  - {at: 10.9, direction: down, eats_mirror: true, for: 28.1, kind: loss, rate: 0.005, stage: egress, switch: leaf-36-7}
+  - {at: 12.2, direction: down, for: 26.8, kind: loss, rate: 0.005, stage: ingress, switch: tor-43-45}
+  - {at: 12.2, direction: down, for: 26.8, kind: loss, rate: 0.001, stage: ingress, switch: tor-28-41}
+  - {at: 10.1, direction: down, for: 28.9, kind: loss, rate: 0.005, stage: ingress, switch: tor-15-14}
+  - {at: 11.1, direction: up, for: 27.9, kind: loss, rate: 0.001, stage: ingress, switch: tor-30-49}
+  - {at: 8.3, direction: down, for: 30.7, kind: loss, rate: 0.005, stage: ingress, switch: tor-6-14}
+  - {at: 12.7, direction: down, for: 26.3, kind: loss, rate: 0.001, stage: egress, switch: tor-36-37}
+  - {at: 12.6, direction: down, for: 26.4, kind: loss, rate: 0.005, stage: egress, switch: tor-36-39}
+  - {at: 8.1, direction: down, for: 30.9, kind: loss, rate: 0.001, stage: ingress, switch: tor-45-4}
+  - {at: 10.7, direction: up, for: 28.3, kind: loss, rate: 0.005, stage: ingress, switch: tor-12-35}
+  - {at: 13.0, direction: down, for: 26.0, kind: loss, rate: 0.001, stage: egress, switch: tor-50-11}
+  - {at: 9.7, direction: up, for: 29.3, kind: loss, rate: 0.001, stage: ingress, switch: tor-2-22}
+  - {at: 11.5, direction: down, eats_mirror: true, for: 27.5, kind: loss, rate: 0.001, stage: egress, switch: tor-63-10}
+  - {at: 9.6, direction: down, for: 29.4, kind: loss, rate: 0.005, stage: ingress, switch: tor-26-24}
+  - {at: 10.9, direction: down, eats_mirror: true, for: 28.1, kind: loss, rate: 0.001, stage: egress, switch: tor-35-8}
+  - {at: 8.8, direction: up, for: 30.2, kind: loss, rate: 0.005, stage: ingress, switch: tor-31-0}
+  - {at: 11.9, direction: up, for: 27.1, kind: loss, rate: 0.005, stage: egress, switch: tor-65-3}
+  - {at: 11.4, direction: down, for: 27.6, kind: loss, rate: 0.005, stage: egress, switch: tor-57-18}
+  - {at: 12.9, direction: up, for: 26.1, kind: loss, rate: 0.005, stage: egress, switch: leaf-54-1}
+  - {at: 11.8, direction: down, for: 27.2, kind: loss, rate: 0.005, stage: ingress, switch: tor-25-46}
+  - {at: 12.9, direction: up, for: 26.1, kind: loss, rate: 0.005, stage: ingress, switch: tor-19-36}
+  - {at: 11.0, direction: down, for: 28.0, kind: loss, rate: 0.005, stage: egress, switch: tor-2-7}
+  - {at: 10.3, direction: up, for: 28.7, kind: loss, rate: 0.001, stage: ingress, switch: tor-24-20}
+  - {at: 9.5, direction: down, for: 29.5, kind: loss, rate: 0.001, stage: ingress, switch: leaf-7-5}
+  - {at: 10.3, direction: down, for: 28.7, kind: loss, rate: 0.001, stage: ingress, switch: tor-27-12}
+  - {at: 10.1, direction: up, for: 28.9, kind: loss, rate: 0.001, stage: ingress, switch: tor-15-13}
+  - {at: 12.8, direction: down, for: 26.2, kind: loss, rate: 0.001, stage: ingress, switch: tor-10-34}
+  - {at: 12.0, direction: down, for: 27.0, kind: loss, rate: 0.005, stage: ingress, switch: tor-51-49}
+  - {at: 10.2, direction: down, for: 28.8, kind: loss, rate: 0.005, stage: egress, switch: tor-57-34}
+  - {at: 12.4, direction: up, for: 26.6, kind: loss, rate: 0.005, stage: ingress, switch: tor-61-20}
+  - {at: 8.1, direction: up, for: 30.9, kind: loss, rate: 0.005, stage: egress, switch: tor-4-15}
+  - {at: 10.0, direction: up, for: 29.0, kind: loss, rate: 0.005, stage: egress, switch: tor-61-36}
+  - {at: 9.7, direction: up, for: 29.3, kind: loss, rate: 0.005, stage: egress, switch: tor-64-39}
+  - {at: 10.3, direction: up, for: 28.7, kind: loss, rate: 0.005, stage: ingress, switch: tor-46-14}
+  - {at: 10.9, direction: down, for: 28.1, kind: loss, rate: 0.001, stage: ingress, switch: tor-15-46}
+  - {at: 8.4, direction: down, eats_mirror: true, for: 30.6, kind: loss, rate: 0.001, stage: egress, switch: tor-29-28}
+  - {at: 11.3, direction: down, for: 27.7, kind: loss, rate: 0.001, stage: egress, switch: tor-61-24}
+  - {at: 9.8, direction: up, for: 29.2, kind: loss, rate: 0.001, stage: egress, switch: tor-0-6}
+  - {at: 8.8, direction: down, for: 30.2, kind: loss, rate: 0.001, stage: ingress, switch: tor-60-46}
+  - {at: 9.2, direction: up, for: 29.8, kind: loss, rate: 0.005, stage: ingress, switch: tor-39-4}
+  - {at: 12.7, direction: up, for: 26.3, kind: loss, rate: 0.001, stage: ingress, switch: tor-33-48}
+  - {at: 11.0, direction: up, for: 28.0, kind: loss, rate: 0.001, stage: egress, switch: tor-47-29}
+  - {at: 11.0, direction: up, for: 28.0, kind: loss, rate: 0.005, stage: ingress, switch: tor-38-21}
+  - {at: 11.8, direction: up, for: 27.2, kind: loss, rate: 0.005, stage: ingress, switch: tor-12-6}
+  - {at: 12.6, direction: down, eats_mirror: true, for: 26.4, kind: loss, rate: 0.005, stage: ingress, switch: tor-32-29}
+  - {at: 9.1, direction: down, for: 29.9, kind: loss, rate: 0.005, stage: ingress, switch: leaf-60-6}
+  - {at: 11.5, direction: down, for: 27.5, kind: loss, rate: 0.001, stage: egress, switch: tor-13-22}
+  - {at: 9.2, direction: up, for: 29.8, kind: loss, rate: 0.001, stage: ingress, switch: tor-52-10}
+  - {at: 9.4, direction: down, for: 29.6, kind: loss, rate: 0.001, stage: ingress, switch: tor-52-0}
+  - {at: 9.8, direction: up, for: 29.2, kind: loss, rate: 0.005, stage: egress, switch: tor-5-33}
+  - {at: 11.6, direction: up, for: 27.4, kind: loss, rate: 0.005, stage: ingress, switch: tor-41-37}
+  - {at: 11.9, direction: up, for: 27.1, kind: loss, rate: 0.005, stage: ingress, switch: tor-53-42}
+  - {at: 11.8, direction: up, for: 27.2, kind: loss, rate: 0.005, stage: egress, switch: tor-13-41}
+  - {at: 9.2, direction: up, for: 29.8, kind: loss, rate: 0.005, stage: egress, switch: tor-17-9}
+  - {at: 11.2, direction: up, for: 27.8, kind: loss, rate: 0.001, stage: ingress, switch: tor-21-23}
+  - {at: 9.7, direction: up, for: 29.3, kind: loss, rate: 0.001, stage: egress, switch: tor-15-42}
+  - {at: 8.9, direction: up, for: 30.1, kind: loss, rate: 0.001, stage: egress, switch: tor-5-27}
+  - {at: 9.3, direction: up, for: 29.7, kind: loss, rate: 0.001, stage: ingress, switch: tor-26-11}
+  - {at: 10.1, direction: down, for: 28.9, kind: loss, rate: 0.005, stage: ingress, switch: tor-50-38}
+  - {at: 11.0, direction: down, for: 28.0, kind: loss, rate: 0.005, stage: ingress, switch: leaf-61-6}
+  - {at: 9.4, direction: down, for: 29.6, kind: loss, rate: 0.001, stage: ingress, switch: leaf-28-6}
+  - {at: 10.0, direction: down, for: 29.0, kind: loss, rate: 0.001, stage: ingress, switch: tor-31-16}
+  - {at: 11.7, direction: down, for: 27.3, kind: loss, rate: 0.005, stage: egress, switch: tor-46-1}
+  - {at: 9.5, direction: up, for: 29.5, kind: loss, rate: 0.005, stage: egress, switch: tor-5-22}
+  - {at: 8.6, direction: down, for: 30.4, kind: loss, rate: 0.001, stage: egress, switch: tor-55-18}
+  - {at: 8.2, direction: up, for: 30.8, kind: loss, rate: 0.001, stage: egress, switch: tor-50-27}
+  - {at: 8.9, direction: down, for: 30.1, kind: loss, rate: 0.001, stage: egress, switch: tor-31-18}
+  - {at: 10.6, direction: down, for: 28.4, kind: loss, rate: 0.001, stage: ingress, switch: tor-12-20}
+  - {at: 9.3, direction: down, for: 29.7, kind: loss, rate: 0.005, stage: egress, switch: tor-28-11}
+  - {at: 10.5, direction: up, for: 28.5, kind: loss, rate: 0.001, stage: ingress, switch: tor-63-18}
+  - {at: 11.5, direction: down, for: 27.5, kind: loss, rate: 0.001, stage: ingress, switch: tor-20-25}
+  - {at: 11.7, direction: down, for: 27.3, kind: loss, rate: 0.005, stage: ingress, switch: tor-60-30}
+  - {at: 8.2, direction: up, for: 30.8, kind: loss, rate: 0.005, stage: ingress, switch: leaf-24-5}
+  - {at: 8.3, direction: up, for: 30.7, kind: loss, rate: 0.005, stage: ingress, switch: tor-42-40}
+  - {at: 12.6, direction: up, for: 26.4, kind: loss, rate: 0.005, stage: egress, switch: tor-4-49}
+  - {at: 10.6, direction: down, for: 28.4, kind: loss, rate: 0.001, stage: egress, switch: tor-58-16}
+  - {at: 12.0, direction: up, for: 27.0, kind: loss, rate: 0.005, stage: ingress, switch: tor-40-47}
+  - {at: 12.9, direction: up, eats_mirror: true, for: 26.1, kind: loss, rate: 0.001, stage: egress, switch: leaf-50-4}
+  - {at: 11.8, direction: down, for: 27.2, kind: loss, rate: 0.005, stage: ingress, switch: tor-53-26}
+  - {at: 8.9, direction: up, for: 30.1, kind: loss, rate: 0.005, stage: egress, switch: tor-48-29}
+  - {at: 9.3, direction: up, for: 29.7, kind: loss, rate: 0.001, stage: egress, switch: tor-29-18}
+  - {at: 8.1, direction: down, eats_mirror: true, for: 30.9, kind: loss, rate: 0.005, stage: ingress, switch: tor-3-36}
+  - {at: 10.3, direction: down, for: 28.7, kind: loss, rate: 0.001, stage: ingress, switch: tor-37-12}
+  - {at: 8.5, direction: down, for: 30.5, kind: loss, rate: 0.005, stage: egress, switch: tor-37-19}
+  - {at: 8.4, direction: down, eats_mirror: true, for: 30.6, kind: loss, rate: 0.001, stage: ingress, switch: tor-64-18}
+  - {at: 8.5, direction: up, for: 30.5, kind: loss, rate: 0.005, stage: ingress, switch: tor-51-28}
+  - {at: 10.4, direction: up, for: 28.6, kind: loss, rate: 0.001, stage: ingress, switch: tor-20-47}
+  - {at: 10.8, direction: up, for: 28.2, kind: loss, rate: 0.005, stage: ingress, switch: leaf-43-6}
+  - {at: 12.4, direction: down, eats_mirror: true, for: 26.6, kind: loss, rate: 0.001, stage: egress, switch: leaf-24-3}
+  - {at: 8.7, direction: up, for: 30.3, kind: loss, rate: 0.005, stage: egress, switch: tor-59-22}
+  - {at: 9.3, direction: up, for: 29.7, kind: loss, rate: 0.005, stage: egress, switch: leaf-11-6}
+  - {at: 9.0, direction: up, for: 30.0, kind: loss, rate: 0.001, stage: ingress, switch: tor-10-8}
+  - {at: 9.0, direction: down, for: 30.0, kind: loss, rate: 0.005, stage: egress, switch: tor-24-31}
+  - {at: 10.2, direction: up, for: 28.8, kind: loss, rate: 0.005, stage: egress, switch: tor-7-20}
+  - {at: 12.1, direction: up, for: 26.9, kind: loss, rate: 0.005, stage: ingress, switch: tor-4-48}
+  - {at: 8.6, direction: down, for: 30.4, kind: loss, rate: 0.001, stage: ingress, switch: tor-24-27}
+  - {at: 12.1, direction: up, for: 26.9, kind: loss, rate: 0.005, stage: egress, switch: tor-38-11}
+  - {at: 12.4, direction: up, for: 26.6, kind: loss, rate: 0.005, stage: egress, switch: tor-58-30}
+  - {at: 12.4, direction: up, for: 26.6, kind: loss, rate: 0.005, stage: ingress, switch: leaf-32-2}
+  - {at: 9.3, direction: up, for: 29.7, kind: loss, rate: 0.001, stage: egress, switch: tor-44-15}
+  - {at: 9.1, direction: down, eats_mirror: true, for: 29.9, kind: loss, rate: 0.001, stage: ingress, switch: tor-29-12}
+  - {at: 9.5, direction: down, for: 29.5, kind: loss, rate: 0.005, stage: egress, switch: leaf-14-2}
+  - {at: 9.0, direction: up, for: 30.0, kind: loss, rate: 0.005, stage: ingress, switch: tor-42-26}
+  - {at: 12.0, direction: up, for: 27.0, kind: loss, rate: 0.001, stage: ingress, switch: tor-35-45}
+  - {at: 10.3, direction: up, for: 28.7, kind: loss, rate: 0.005, stage: egress, switch: tor-17-12}
+  - {at: 8.4, direction: up, for: 30.6, kind: loss, rate: 0.005, stage: egress, switch: tor-24-23}
+  - {at: 12.2, direction: down, for: 26.8, kind: loss, rate: 0.001, stage: egress, switch: leaf-57-7}
+  - {at: 12.3, direction: down, for: 26.7, kind: loss, rate: 0.005, stage: ingress, switch: tor-37-35}
+  - {at: 9.7, direction: down, for: 29.3, kind: loss, rate: 0.005, stage: egress, switch: tor-47-39}
+  - {at: 12.9, direction: up, for: 26.1, kind: loss, rate: 0.005, stage: egress, switch: tor-46-48}
+  - {at: 12.8, direction: down, eats_mirror: true, for: 26.2, kind: loss, rate: 0.001, stage: egress, switch: tor-17-48}
+  - {at: 9.7, direction: down, for: 29.3, kind: loss, rate: 0.001, stage: egress, switch: tor-6-29}
+  - {at: 11.1, direction: up, for: 27.9, kind: loss, rate: 0.005, stage: ingress, switch: tor-18-14}
+  - {at: 8.3, direction: down, for: 30.7, kind: loss, rate: 0.005, stage: ingress, switch: tor-17-38}
+  - {at: 11.9, direction: down, eats_mirror: true, for: 27.1, kind: loss, rate: 0.001, stage: ingress, switch: tor-0-23}
+  - {at: 11.1, direction: down, for: 27.9, kind: loss, rate: 0.005, stage: ingress, switch: tor-61-2}
+  - {at: 8.4, direction: down, for: 30.6, kind: loss, rate: 0.001, stage: egress, switch: tor-36-5}
+  - {at: 8.9, direction: up, for: 30.1, kind: loss, rate: 0.001, stage: egress, switch: tor-20-26}
+  - {at: 10.3, direction: down, eats_mirror: true, for: 28.7, kind: loss, rate: 0.005, stage: egress, switch: tor-56-43}
+  - {at: 12.6, direction: up, for: 26.4, kind: loss, rate: 0.001, stage: ingress, switch: tor-5-13}
+  - {at: 12.0, direction: up, for: 27.0, kind: loss, rate: 0.005, stage: egress, switch: leaf-20-1}
+  - {at: 12.2, direction: up, for: 26.8, kind: loss, rate: 0.005, stage: egress, switch: tor-54-10}
+  - {at: 8.5, direction: up, for: 30.5, kind: loss, rate: 0.001, stage: egress, switch: tor-60-2}
+  - {at: 8.4, direction: up, for: 30.6, kind: loss, rate: 0.005, stage: ingress, switch: leaf-15-6}
+  - {at: 8.5, direction: up, for: 30.5, kind: loss, rate: 0.001, stage: ingress, switch: tor-40-5}
+  - {at: 8.6, direction: down, for: 30.4, kind: loss, rate: 0.005, stage: ingress, switch: tor-13-17}
+  - {at: 10.7, direction: down, for: 28.3, kind: loss, rate: 0.001, stage: ingress, switch: tor-28-10}
+  - {at: 11.9, direction: down, for: 27.1, kind: loss, rate: 0.001, stage: egress, switch: tor-2-46}
+  - {at: 9.4, direction: up, for: 29.6, kind: loss, rate: 0.001, stage: egress, switch: tor-17-19}
+  - {at: 11.3, direction: down, for: 27.7, kind: loss, rate: 0.001, stage: egress, switch: tor-59-7}
+  - {at: 10.9, direction: down, for: 28.1, kind: loss, rate: 0.001, stage: egress, switch: tor-62-26}
+  - {at: 12.8, direction: up, for: 26.2, kind: loss, rate: 0.005, stage: ingress, switch: tor-46-30}
+  - {at: 9.2, direction: up, for: 29.8, kind: loss, rate: 0.005, stage: egress, switch: tor-52-42}
+  - {at: 8.1, direction: up, for: 30.9, kind: loss, rate: 0.001, stage: ingress, switch: tor-55-19}
+  - {at: 12.1, direction: up, for: 26.9, kind: loss, rate: 0.001, stage: egress, switch: tor-9-6}
+  - {at: 9.5, direction: up, for: 29.5, kind: loss, rate: 0.005, stage: egress, switch: leaf-1-5}
+  - {at: 12.9, direction: down, for: 26.1, kind: loss, rate: 0.001, stage: ingress, switch: tor-22-21}
+  - {at: 8.6, direction: down, for: 30.4, kind: loss, rate: 0.001, stage: egress, switch: leaf-33-0}
+  - {at: 11.8, direction: down, for: 27.2, kind: loss, rate: 0.001, stage: egress, switch: tor-16-31}
+  - {at: 8.2, direction: up, for: 30.8, kind: loss, rate: 0.005, stage: egress, switch: tor-56-1}
+  - {at: 9.4, direction: up, for: 29.6, kind: loss, rate: 0.005, stage: ingress, switch: leaf-30-3}
+  - {at: 12.8, direction: up, for: 26.2, kind: loss, rate: 0.001, stage: ingress, switch: tor-38-22}
+  - {at: 11.1, direction: up, for: 27.9, kind: loss, rate: 0.005, stage: egress, switch: tor-2-27}
+  - {at: 12.2, direction: down, for: 26.8, kind: loss, rate: 0.005, stage: ingress, switch: leaf-57-3}
+  - {at: 9.8, direction: up, for: 29.2, kind: loss, rate: 0.001, stage: ingress, switch: leaf-41-0}
+  - {at: 10.0, direction: up, for: 29.0, kind: loss, rate: 0.001, stage: ingress, switch: tor-58-11}
+  - {at: 8.3, direction: down, for: 30.7, kind: loss, rate: 0.005, stage: ingress, switch: tor-0-9}
+  - {at: 9.5, direction: down, eats_mirror: true, for: 29.5, kind: loss, rate: 0.005, stage: egress, switch: tor-30-5}
+  - {at: 11.9, direction: down, eats_mirror: true, for: 27.1, kind: loss, rate: 0.001, stage: ingress, switch: tor-57-43}
+  - {at: 10.5, direction: up, for: 28.5, kind: loss, rate: 0.005, stage: egress, switch: leaf-11-4}
+  - {at: 8.4, direction: up, for: 30.6, kind: loss, rate: 0.001, stage: ingress, switch: tor-1-35}
+  - {at: 9.6, direction: down, for: 29.4, kind: loss, rate: 0.001, stage: egress, switch: tor-14-3}
+  - {at: 10.3, direction: down, for: 28.7, kind: loss, rate: 0.005, stage: egress, switch: tor-34-8}
+  - {at: 12.9, direction: down, for: 26.1, kind: loss, rate: 0.005, stage: ingress, switch: tor-27-23}
+  - {at: 12.5, direction: up, for: 26.5, kind: loss, rate: 0.005, stage: ingress, switch: tor-6-38}
+  - {at: 10.0, direction: down, for: 29.0, kind: loss, rate: 0.005, stage: ingress, switch: tor-42-32}
+  - {at: 8.2, direction: up, for: 30.8, kind: loss, rate: 0.001, stage: egress, switch: tor-14-1}
+  - {at: 13.0, direction: down, for: 26.0, kind: loss, rate: 0.005, stage: egress, switch: leaf-56-0}
+  - {at: 11.8, direction: up, for: 27.2, kind: loss, rate: 0.005, stage: ingress, switch: tor-22-10}
+  - {at: 10.4, direction: up, for: 28.6, kind: loss, rate: 0.001, stage: ingress, switch: tor-61-40}
+  - {at: 10.6, direction: down, for: 28.4, kind: loss, rate: 0.005, stage: ingress, switch: tor-65-34}
+  - {at: 12.7, direction: down, for: 26.3, kind: loss, rate: 0.005, stage: egress, switch: tor-9-37}
+  - {at: 10.2, direction: down, for: 28.8, kind: loss, rate: 0.001, stage: egress, switch: tor-52-24}
+  - {at: 9.0, direction: up, for: 30.0, kind: loss, rate: 0.005, stage: ingress, switch: tor-53-11}
+  - {at: 11.7, direction: down, eats_mirror: true, for: 27.3, kind: loss, rate: 0.005, stage: egress, switch: tor-6-6}
+  - {at: 12.6, direction: up, for: 26.4, kind: loss, rate: 0.001, stage: ingress, switch: tor-65-39}
+  - {at: 8.9, direction: up, for: 30.1, kind: loss, rate: 0.005, stage: ingress, switch: leaf-34-5}
+  - {at: 12.8, direction: down, for: 26.2, kind: loss, rate: 0.005, stage: egress, switch: tor-6-49}
+  - {at: 9.4, direction: up, for: 29.6, kind: loss, rate: 0.001, stage: egress, switch: tor-47-25}
+  - {at: 8.9, direction: down, for: 30.1, kind: loss, rate: 0.005, stage: egress, switch: tor-23-42}
+  - {at: 8.1, direction: down, for: 30.9, kind: loss, rate: 0.005, stage: egress, switch: tor-12-28}
+  - {at: 11.5, direction: up, for: 27.5, kind: loss, rate: 0.001, stage: egress, switch: leaf-51-3}
+  - {at: 10.3, direction: down, eats_mirror: true, for: 28.7, kind: loss, rate: 0.005, stage: egress, switch: tor-10-25}
+  - {at: 12.3, direction: up, for: 26.7, kind: loss, rate: 0.005, stage: egress, switch: tor-26-20}
+  - {at: 8.9, direction: down, for: 30.1, kind: loss, rate: 0.005, stage: ingress, switch: leaf-27-2}
+  - {at: 11.8, direction: up, for: 27.2, kind: loss, rate: 0.001, stage: ingress, switch: tor-65-21}
+  - {at: 10.3, direction: up, for: 28.7, kind: loss, rate: 0.005, stage: egress, switch: tor-3-1}
+  - {at: 8.9, direction: up, for: 30.1, kind: loss, rate: 0.005, stage: ingress, switch: tor-54-45}
+  - {at: 11.1, direction: up, for: 27.9, kind: loss, rate: 0.005, stage: ingress, switch: tor-60-8}
+  - {at: 8.8, direction: up, for: 30.2, kind: loss, rate: 0.005, stage: egress, switch: tor-18-18}
+  - {at: 9.3, direction: down, eats_mirror: true, for: 29.7, kind: loss, rate: 0.001, stage: ingress, switch: tor-8-49}
+  - {at: 10.8, direction: up, for: 28.2, kind: loss, rate: 0.001, stage: egress, switch: tor-13-7}
+  - {at: 12.0, direction: down, for: 27.0, kind: loss, rate: 0.001, stage: ingress, switch: tor-57-20}
+  - {at: 10.2, direction: down, for: 28.8, kind: loss, rate: 0.005, stage: egress, switch: tor-58-44}
+  - {at: 8.7, direction: up, for: 30.3, kind: loss, rate: 0.001, stage: egress, switch: leaf-29-6}
+  - {at: 10.0, direction: up, eats_mirror: true, for: 29.0, kind: loss, rate: 0.001, stage: egress, switch: leaf-54-2}
+  - {at: 10.6, direction: down, for: 28.4, kind: loss, rate: 0.001, stage: egress, switch: tor-51-6}
+  - {at: 12.3, direction: up, for: 26.7, kind: loss, rate: 0.005, stage: egress, switch: tor-30-23}
+  - {at: 10.9, direction: down, for: 28.1, kind: loss, rate: 0.001, stage: egress, switch: tor-23-9}
+  - {at: 11.4, direction: down, for: 27.6, kind: loss, rate: 0.005, stage: ingress, switch: tor-5-37}
+  - {at: 9.3, direction: up, for: 29.7, kind: loss, rate: 0.005, stage: egress, switch: tor-50-29}
+  - {at: 9.2, direction: up, for: 29.8, kind: loss, rate: 0.005, stage: ingress, switch: tor-38-26}
+  - {at: 11.5, direction: down, for: 27.5, kind: loss, rate: 0.005, stage: egress, switch: tor-37-46}
+  - {at: 12.8, direction: up, for: 26.2, kind: loss, rate: 0.005, stage: egress, switch: tor-57-41}
+  - {at: 12.0, direction: up, for: 27.0, kind: loss, rate: 0.001, stage: egress, switch: tor-60-25}
+  - {at: 10.1, direction: down, eats_mirror: true, for: 28.9, kind: loss, rate: 0.001, stage: ingress, switch: tor-48-16}
+  - {at: 12.5, direction: up, for: 26.5, kind: loss, rate: 0.001, stage: egress, switch: tor-13-43}
+  - {at: 13.0, direction: up, for: 26.0, kind: loss, rate: 0.005, stage: egress, switch: tor-23-21}
+  - {at: 12.8, direction: down, for: 26.2, kind: loss, rate: 0.005, stage: egress, switch: leaf-4-3}
+  - {at: 11.6, direction: down, for: 27.4, kind: loss, rate: 0.001, stage: egress, switch: tor-40-29}
+  - {at: 10.9, direction: up, for: 28.1, kind: loss, rate: 0.005, stage: ingress, switch: tor-11-38}
+  - {at: 10.5, direction: down, eats_mirror: true, for: 28.5, kind: loss, rate: 0.001, stage: egress, switch: tor-32-13}
+  - {at: 9.5, direction: down, for: 29.5, kind: loss, rate: 0.001, stage: ingress, switch: tor-43-7}
+  - {at: 10.4, direction: up, for: 28.6, kind: loss, rate: 0.005, stage: ingress, switch: tor-25-20}
+  - {at: 11.5, direction: up, for: 27.5, kind: loss, rate: 0.005, stage: ingress, switch: tor-63-38}
+  - {at: 8.6, direction: down, for: 30.4, kind: loss, rate: 0.001, stage: ingress, switch: leaf-17-7}
+  - {at: 12.7, direction: down, for: 26.3, kind: loss, rate: 0.005, stage: ingress, switch: tor-38-31}
+  - {at: 8.6, direction: up, for: 30.4, kind: loss, rate: 0.001, stage: ingress, switch: tor-6-41}
+  - {at: 11.5, direction: up, for: 27.5, kind: loss, rate: 0.001, stage: egress, switch: tor-11-0}
+  - {at: 10.8, direction: up, for: 28.2, kind: loss, rate: 0.005, stage: egress, switch: tor-55-25}
+  - {at: 12.3, direction: down, for: 26.7, kind: loss, rate: 0.001, stage: egress, switch: tor-40-38}
+  - {at: 11.6, direction: down, for: 27.4, kind: loss, rate: 0.001, stage: ingress, switch: tor-19-5}
+  - {at: 12.8, direction: down, for: 26.2, kind: loss, rate: 0.001, stage: egress, switch: tor-47-10}
+  - {at: 12.3, direction: up, for: 26.7, kind: loss, rate: 0.005, stage: egress, switch: tor-47-36}
+  - {at: 9.3, direction: down, for: 29.7, kind: loss, rate: 0.001, stage: egress, switch: tor-11-26}
+  - {at: 8.9, direction: up, for: 30.1, kind: loss, rate: 0.005, stage: ingress, switch: tor-5-14}
