@@ -1,6 +1,6 @@
 # A page in two seconds
 
-**The aim was a p99 of 3.6 s at 12,000 switches, and it is not met.** The typical page is about half a second sooner where the machines have room. The p99 is not shown to have moved.
+**The aim was a p99 of 3.6 s at 12,000 switches, and it is not met.** The typical page is about half a second sooner where the machines have room. The p99 is not shown to have moved, and [on one slow machine](scoreboard.md#3e76d684-against-ce5227de-at-full-size) nothing is.
 
 ## The problem
 

@@ -783,3 +783,21 @@ Only in the third pair did the host withhold little from both. There the new cod
 | d3c6c5eb | 92011 | 3.2, 9.6 | 365 |
 | d3c6c5eb | 92012 | 7.8, never | 1,490 |
 | d3c6c5eb | 92013 | 2.6, 9.6 | 18 |
+
+## 3e76d684, against ce5227de, at full size
+
+`larkfield-production`, alternately, on one virtual machine of 32 slow EPYC cores, by the acceptance judge. Each pair has its events moved on by 54, 108 or 162 pods. **Every run fails, and neither commit is shown to be quicker.**
+The median p99 is 8.0 s against 8.5, which is inside the old range, and the host withheld more from the old run in every pair. The new code's p99 is the worse in two pairs of three. It has 5 late pages against 4, and none of the six runs had a false alert.
+
+| commit | seed | in time, of 300 | p50, p99, worst s | `partial` | million probes a second | system cores | CPU-seconds withheld | it also failed for |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ce5227de | 92031 | 299 | 3.6, 8.5, 19.4 | 91% | 24.1 | 20.1 | 164 | a rate five times too low |
+| ce5227de | 92032 | 297 | 3.7, 9.7, 14.6 | 94% | 21.1 | 19.8 | 385 | an alert that stayed open |
+| ce5227de | 92033 | 300 | 3.1, 7.2, 9.3 | 89% | 30.0 | 20.4 | 47 | |
+| 3e76d684 | 92031 | 298 | 3.2, 9.1, 10.4 | 92% | 22.7 | 20.5 | 70 | |
+| 3e76d684 | 92032 | 299 | 3.6, 8.0, 12.6 | 93% | 22.5 | 20.3 | 141 | |
+| 3e76d684 | 92033 | 298 | 2.9, 8.0, 10.6 | 86% | 26.7 | 20.6 | 7 | |
+
+The new code makes about 1.3 million more copies a second, and in two pairs sent fewer probes though it had more of the machine. Why is not traced. No simulated campaign compares these two commits.
+
+`bash .ci/run` passed on 3e76d684 in 26 minutes, with 6,069 tests passed and 92 expected failures. A full disk spoilt one earlier run, and another was stopped at a tenth to free the machine.
