@@ -647,4 +647,6 @@ A second reader, who wrote none of them, read each diff.
 | `test_large_probes`, a late slice | a lone late slice must now take 9 to 10 ms, and not 4 to 5 ([PACE3](bugs/PACE3.md)) | yes. The old bound moved to the test of a slice whose next is waiting |
 | `test_empty_racks` | it uses a real report in place of a stand-in | yes |
 | `test_bounded_work`, `test_scarce_probes`, `test_fit`, `test_uncopied` | the functions that they call take other arguments ([a-cheaper-pass.md](a-cheaper-pass.md)) | no assertion or limit changed |
-| `test_unmet_faults`, a shut link | it took for granted that the ToR names a link's loss. Either end may, and the leaf did on six of eight seeds. The fault now drops on the way in, which only the ToR can name | the assertions, times and seed are the same, but a link that is named from the leaf is no longer covered. In that case `no_blind_all_clear` objected to the ToR's all-clear while the leaf's alert for the link stayed open. That is not traced |
+| `test_unmet_faults`, a shut link | it failed once the leaf, and not the ToR, named the link. A fault that only the ToR can name was added beside it | **no: two tests that passed are now expected failures** ([SHUT9](bugs/SHUT9.md)) |
+
+That reader also read the narrowed allowances in `checks/either.py` and `checks/notices.py`, and found them narrower but for one case: the excuse for a queue like one with WRED also holds if the record samples none of that queue's drops.

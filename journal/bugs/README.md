@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, its fix and its test. Tests are named in full there; here their files are given, under `tests/`.
 An open bug's test is in `tests/known_failures/`, and is expected to fail. The letters only tell apart the searches that found them.
 
-## Open, or partly fixed (118)
+## Open, or partly fixed (119)
 
 | ID | bug | kind | test |
 | --- | --- | --- | --- |
@@ -124,6 +124,7 @@ An open bug's test is in `tests/known_failures/`, and is expected to fail. The l
 | [REST5](REST5.md) | A flipped bit in etcd's own count or revision of a key is believed (partly fixed) | false statement | `ledger/test_damaged_answers.py` |
 | [SAFE26](SAFE26.md) | A link with no host below it that drops all IPv6 downwards gets no page and no notice | late or missed | `lab/sim/test_fabrics.py` |
 | [SAFE30](SAFE30.md) | An empty rack's ToR that is off stops every drain above it from being `safe`, even in maintenance (partly fixed) | late or missed | `repair/test_unknown_parts.py` |
+| [SHUT9](SHUT9.md) | A ToR's alert resolves while its faulty link, which is named from the leaf, is shut | wrong answer | `lab/sim/test_unmet_faults.py` |
 | [W2](W2.md) | Congestion pages as loss if a full queue drops most of what meets it (partly fixed) | wrong answer | `lab/sim/test_still_wrong.py`, `lab/sim/test_full_queues.py`, `localizer/test_deep_queue.py`, `lab/sim/test_sound_gear.py` |
 
 ## Fixed (1062)

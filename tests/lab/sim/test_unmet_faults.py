@@ -14,7 +14,8 @@ TO_HOSTS = WHOLE | {"direction": "down", "stage": "egress", "eats_mirror": True}
 SHUT = {"kind": "link_down", "switch": "leaf-0-0", "peer": "tor-0-1"}
 RESTART = {"at": 23, "for": 1, "kind": "kill", "process": "analyzer-0"}
 CASES = {  # the first fault, what keeps probes from it, and the second
-    "a shut link": (UPLINK | {"stage": "ingress"}, SHUT, WHOLE),  # either end may name what vanishes on the link
+    "a shut link": (UPLINK, SHUT, WHOLE),
+    "a link that drops on the way in": (UPLINK | {"stage": "ingress"}, SHUT, WHOLE),  # only the ToR can name this
     "a host that is off": (
         TO_HOSTS | {"peer": "host-0-1-2", "rate": 0.05},
         {"kind": "host_off", "host": "host-0-1-2"},
